@@ -29,6 +29,11 @@ def documented_settings(folder) -> list[dict]:
     return [json.loads(block.replace('"/', f'"{root}/')) for block, root in zip(blocks[:3], roots, strict=True)]
 
 
+def export(folder, dataset: str, table, site: str) -> None:
+    write_split(folder, dataset, table, {site: len(table)})
+    (folder / site / f"{dataset}.rows").write_text(f"{len(table)}\n")
+
+
 def free_ports(count: int) -> list[int]:
     with ExitStack() as held:
         return [held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
@@ -81,7 +86,7 @@ def access(tmp_path):
     (keys.parent / "policy.json").write_text(json.dumps(policy))
     (tmp_path / "site.json").write_text(json.dumps(site))
     (tmp_path / "coordinator.json").write_text(json.dumps(coordinator))
-    write_split(tmp_path / "exports", "loans", np.arange(1000.0, 1200.0).reshape(-1, 1), {SITE: 200})
+    export(tmp_path / "exports", "loans", np.arange(1000.0, 1200.0).reshape(-1, 1), SITE)
     token = larkspur("token", "issue", coordinator["tokens_file"], "ada").stdout.strip()
     return ["--api", url, "--ca", tmp_path / "ca" / "ca.pem", "--token", token]
 
@@ -114,7 +119,7 @@ def test_the_documented_policy_denies_every_attack_and_an_open_one_is_warned_of(
     config, policy = tmp_path / "site.json", tmp_path / SITE / "etc/larkspur/policy.json"
     warning = "analysts can read this site's rows"
     (tmp_path / "total.dml").write_text("write(sum(read($X)), $B)")
-    write_split(tmp_path / "exports", "people", people.PEOPLE["north"], {SITE: people.SIZES["north"]})
+    export(tmp_path / "exports", "people", people.PEOPLE["north"], SITE)
     trust = ssl.create_default_context(cafile=access[3])
 
     with node("coordinator", tmp_path / "coordinator.json"), Api([access[1]], trust, access[5]) as api:
@@ -157,7 +162,7 @@ def test_a_certificate_is_renewed_and_a_site_is_added_and_removed(tmp_path, acce
     (its_keys / "site.secret").write_bytes(os.urandom(32))
     shutil.copy(keys / "key-digest.secret", its_keys)
     shutil.copy(keys.parent / "policy.json", its_keys.parent)
-    write_split(tmp_path / "exports", "loans", np.full((100, 1), 2.0), {NEWCOMER: 100})
+    export(tmp_path / "exports", "loans", np.full((100, 1), 2.0), NEWCOMER)
 
     with node("site", tmp_path / "site.json"), node("site", tmp_path / "newcomer.json"):
         assert total_with(SITE) == sum(range(1000, 1200))
@@ -175,6 +180,8 @@ def test_a_site_that_has_lost_its_marks_never_goes_back_to_its_first_data(tmp_pa
         with node("site", config):
             eventually(lambda: larkspur("doctor", *access, check=False).returncode == 0, 180, "a healthy consortium")
             approve_total(tmp_path, access)
+            assert str(later / "loans.rows") in larkspur("publish", config, later, check=False).stderr
+            (later / "loans.rows").write_text("200\n")
             larkspur("publish", config, later)
         shutil.rmtree(settings["mark_dir"])
         for _ in range(2):

@@ -5,7 +5,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,6 +23,8 @@ final class CommitMarkers {
     /** @param files all those of the folder, with the markers */
     static void requireCurrent(Path folder, List<Path> files) throws IOException {
         Set<Path> present = Set.copyOf(files);
+        Map<Path, Path> added = new LinkedHashMap<>();
+        Set<Path> removed = new HashSet<>();
         for (Path file : files) {
             Matcher transaction = TRANSACTION.matcher(DataFiles.name(file));
             if (transaction.find()
@@ -29,8 +34,11 @@ final class CommitMarkers {
                         .in(folder.relativize(file));
             }
             if (DataFiles.name(file).startsWith(COMMITTED)) {
-                for (JsonNode name : removedBy(file)) {
+                JsonNode commit = read(file);
+                commit.path("added").forEach(name -> added.put(file.resolveSibling(name.asText()), file));
+                for (JsonNode name : commit.path("removed")) {
                     Path stale = file.resolveSibling(name.asText());
+                    removed.add(stale);
                     if (present.contains(stale)) {
                         throw new ImportException(DataFiles.name(file) + " says that it was replaced. Move it away")
                                 .in(folder.relativize(stale));
@@ -38,11 +46,18 @@ final class CommitMarkers {
                 }
             }
         }
+        for (Map.Entry<Path, Path> part : added.entrySet()) {
+            if (!present.contains(part.getKey()) && !removed.contains(part.getKey())) {
+                throw new ImportException(
+                                "it lists %s, which is absent. Copy that part".formatted(DataFiles.name(part.getKey())))
+                        .in(folder.relativize(part.getValue()));
+            }
+        }
     }
 
-    private static JsonNode removedBy(Path marker) throws IOException {
+    private static JsonNode read(Path marker) throws IOException {
         try {
-            return new ObjectMapper().readTree(marker.toFile()).path("removed");
+            return new ObjectMapper().readTree(marker.toFile());
         } catch (JsonProcessingException _) {
             throw new ImportException(DataFiles.name(marker)
                     + " is damaged, so not all the parts may be current. Export to an empty folder");

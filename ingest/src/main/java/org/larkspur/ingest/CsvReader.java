@@ -92,7 +92,6 @@ final class CsvReader extends FormatReader {
         private final int[] positions;
         private final int[] unnamed;
         private final int keyAt = header.indexOf(RowSource.KEY);
-        private final Totals totals;
         private final LabelledLines labelled;
         private long rows;
         private long statedRows = -1;
@@ -105,12 +104,7 @@ final class CsvReader extends FormatReader {
             this.unnamed = IntStream.range(1, header.size())
                     .filter(at -> header.get(at).isBlank())
                     .toArray();
-            long values = fields.stream()
-                    .filter(field -> field.kind() != Column.Kind.TEXT)
-                    .count();
-            boolean hasText = header.size() > values + (keyAt < 0 ? 0 : 1);
-            this.totals = new Totals(fields, keyAt >= 0, format().rows() != null, hasText, "line");
-            this.labelled = new LabelledLines(header, fields, totals, format().rows() != null);
+            this.labelled = new LabelledLines(header, fields, format().rows() != null);
         }
 
         /** What can be done for a line without those above it. It reads no field of this, whose counts change with every row. */
@@ -160,8 +154,7 @@ final class CsvReader extends FormatReader {
             if (heldLine > 0) {
                 send(held, heldLine, true);
             }
-            labelled.requireNone();
-            totals.requireNone(rows);
+            labelled.requirePlainEnd();
             if (statedRows >= 0 && statedRows != rows) {
                 throw new ImportException(
                         "its last lines say that it has %d rows, but it has %d".formatted(statedRows, rows));
@@ -203,13 +196,11 @@ final class CsvReader extends FormatReader {
             if (last && labelled.isTotal(texts, numbersOf(texts), hasKey(texts))) {
                 return;
             }
-            boolean hasLabel = labelled.watches()
-                    && labelled.add(texts, row.cells == null ? numbersOf(texts) : row.cells, line, last);
+            labelled.add(texts, row.cells == null ? numbersOf(texts) : row.cells, line, last);
             double[] cells = row.cells == null ? new double[positions.length] : row.cells;
             for (int i = 0; row.cells == null && i < cells.length; i++) {
                 cells[i] = decode(fields.get(i), texts.get(positions[i]), "line", line);
             }
-            totals.add(cells, line, hasLabel);
             sink.accept(keyAt < 0 ? RowSource.FIRST_ROW_NUMBER + rows : key(texts.get(keyAt), line), cells, 0);
             rows++;
         }

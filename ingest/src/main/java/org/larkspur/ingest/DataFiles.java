@@ -61,6 +61,14 @@ final class DataFiles {
         return DATA.matcher(name).matches();
     }
 
+    /** Of a path or a URL. A name without an ending, such as 0001_part_00, counts only in a URL, since a date is one too. */
+    static boolean isNamedAsPart(String path) {
+        String name = path.substring(path.lastIndexOf('/') + 1);
+        return !NO_DATA.matcher(name).matches()
+                && (SUFFIX.matcher(name).find()
+                        || (path.contains("://") && BARE_PART.matcher(name).matches()));
+    }
+
     /** Whether a file, or any file in a folder, seems to hold a table in whatever form. */
     static boolean holdsData(Path entry) throws IOException {
         for (Path file : Files.isDirectory(entry) ? filesIn(entry) : List.of(entry)) {
@@ -119,7 +127,7 @@ final class DataFiles {
                 .toList();
     }
 
-    private static List<Path> visibleIn(Path folder) throws IOException {
+    static List<Path> visibleIn(Path folder) throws IOException {
         try (Stream<Path> entries = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
             return entries.filter(entry -> !Files.isDirectory(entry)
                             && namesOf(folder.relativize(entry)).noneMatch(name -> name.startsWith(".")))

@@ -19,6 +19,7 @@ final class DecodedRows implements RowSource {
     private final List<String> skip;
     private final Map<String, Set<String>> rareValues;
     private final boolean hasKinds;
+    private final List<ControlTotal> totals;
 
     /** By column, the spellings of the rare values that no cell has had yet. Decoders on any thread strike them off. */
     private final Map<String, Set<String>> unmet = new HashMap<>();
@@ -27,7 +28,8 @@ final class DecodedRows implements RowSource {
 
     private FormatSurvey survey;
 
-    DecodedRows(FormatReader reader, SchemaFile agreed) throws ImportException {
+    DecodedRows(FormatReader reader, SchemaFile agreed, List<ControlTotal> totals) throws ImportException {
+        this.totals = totals;
         this.reader = reader;
         this.schema = agreed.fit(reader.columns(), reader.partitions());
         this.skip = agreed.skip();
@@ -88,11 +90,8 @@ final class DecodedRows implements RowSource {
         if (!hasKinds) {
             survey().requireNoMonths();
         }
-        Long stated = reader.format().rows();
-        if (stated != null && stated != rows[0]) {
-            throw new ImportException(
-                    "it has %d rows, but \"rows\" in <dataset>%s says %d. Look for totals, copies or rows that were left out"
-                            .formatted(rows[0], Format.SUFFIX, stated));
+        for (ControlTotal total : totals) {
+            total.require(rows[0]);
         }
     }
 

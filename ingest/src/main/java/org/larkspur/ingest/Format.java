@@ -21,7 +21,7 @@ import org.larkspur.algebra.catalog.Dates;
  * @param units for a column of numbers, the currency or unit that may stand beside them
  * @param missing more ways to write a missing cell
  * @param rowNames whether each row begins with a name for which the header has no cell, as R may write it
- * @param rows how many the source has, by its owner's word. It settles whether a line is a total, or a part a copy
+ * @param rows a {@link ControlTotal}
  */
 public record Format(
         String encoding,
@@ -88,10 +88,6 @@ public record Format(
         return "set \"%s\" to %s in <dataset>%s".formatted(setting, values, SUFFIX);
     }
 
-    static String adviceToStateRows() {
-        return advice("rows", "the number of rows that the source system reports,");
-    }
-
     Format withLayout(Character between, Character beforeQuote) {
         return new Format(
                 encoding,
@@ -130,6 +126,15 @@ public record Format(
 
     /** What holds for another file too. */
     public Format withoutRows() {
+        return withRows(null);
+    }
+
+    /** This, unless it says nothing but a number of rows, which is no reason to forget how the earlier files were read. */
+    Format after(Format earlier) {
+        return rows != null && withoutRows().equals(NONE) ? earlier.withRows(rows) : this;
+    }
+
+    Format withRows(Long count) {
         return new Format(
                 encoding,
                 separator,
@@ -144,7 +149,7 @@ public record Format(
                 units,
                 missing,
                 rowNames,
-                null);
+                count);
     }
 
     /** Of a file without a byte-order mark. */

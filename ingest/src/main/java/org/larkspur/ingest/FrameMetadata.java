@@ -43,18 +43,16 @@ final class FrameMetadata {
     }
 
     private final Map<String, Meaning> meanings = new HashMap<>();
-    private final Map<String, String> ranges = new HashMap<>();
+    private final Set<String> ranges = new HashSet<>();
     private final Set<String> timedeltas = new HashSet<>();
     private final Set<String> years = new HashSet<>();
 
     FrameMetadata(Statement statement, String literal) throws SQLException, ImportException {
-        try (ResultSet notes =
-                statement.executeQuery("SELECT decode(key), decode(value), (SELECT num_rows FROM parquet_file_metadata("
-                        + literal + ")) FROM parquet_kv_metadata(" + literal
-                        + ") WHERE key IN ('ARROW:schema', 'pandas', 'org.apache.spark.sql.parquet.row.metadata')")) {
+        try (ResultSet notes = statement.executeQuery("SELECT decode(key), decode(value) FROM parquet_kv_metadata("
+                + literal + ") WHERE key IN ('ARROW:schema', 'pandas', 'org.apache.spark.sql.parquet.row.metadata')")) {
             while (notes.next()) {
                 if (notes.getString(1).equals("pandas")) {
-                    readPandas(JSON.readTree(notes.getString(2)), notes.getLong(3));
+                    readPandas(JSON.readTree(notes.getString(2)));
                 } else if (notes.getString(1).startsWith("org.apache.spark")) {
                     readSpark(JSON.readTree(notes.getString(2)));
                 } else {
@@ -80,34 +78,26 @@ final class FrameMetadata {
                 .filter(_ -> type.equals("INTEGER") && years.contains(column));
     }
 
-    /** In SQL, if the frame's index is the key, and pandas stored only its start and its step. */
-    Optional<String> key(ColumnNames names) {
-        return ranges.keySet().stream()
-                .filter(name -> names.match(List.of(name)).contains(RowSource.KEY))
-                .map(ranges::get)
-                .findFirst();
+    /**
+     * Of an index that is a range, pandas stores only the ends, and Arrow keeps that note when it sorts or cuts the rows. To read the
+     * file as one without keys would be no better: it would be joined to another such file by position.
+     */
+    void requireNoKeyRange(ColumnNames names) throws ImportException {
+        if (ranges.stream().anyMatch(name -> names.match(List.of(name)).contains(RowSource.KEY))) {
+            throw new ImportException(
+                    "its keys are not stored: pandas noted only that the index 'key' was a range, which does not follow rows that are sorted or cut. Write it with index=True");
+        }
     }
 
-    /** Arrow keeps the note when it slices or partitions a frame. Like pandas, this ignores a range that is not as long as the file. */
-    private void readPandas(JsonNode notes, long rows) {
+    private void readPandas(JsonNode notes) {
         for (JsonNode column : notes.path("columns")) {
             if (column.path("numpy_type").asText().startsWith("timedelta64")) {
                 timedeltas.add(column.path("field_name").asText());
             }
         }
         for (JsonNode index : notes.path("index_columns")) {
-            if (index.path("kind").asText().equals("range")
-                    && rows
-                            == Math.max(
-                                    0,
-                                    Math.ceilDiv(
-                                            index.path("stop").asLong()
-                                                    - index.path("start").asLong(),
-                                            index.path("step").asLong()))) {
-                ranges.put(
-                        index.path("name").asText(),
-                        "(" + index.path("start").asLong() + " + (row_number() OVER () - 1) * "
-                                + index.path("step").asLong() + ")");
+            if (index.path("kind").asText().equals("range")) {
+                ranges.add(index.path("name").asText());
             }
         }
     }

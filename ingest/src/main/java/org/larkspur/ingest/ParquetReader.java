@@ -197,7 +197,6 @@ final class ParquetReader extends FormatReader {
             }
         }
         boolean keyed = hasKeys();
-        Totals totals = new Totals(fields, keyed, format.rows() != null, false, "row");
         long[] rows = {0};
         try {
             ParquetRows.send(
@@ -208,8 +207,8 @@ final class ParquetReader extends FormatReader {
                             ? 0
                             : (int) Math.min(Background.CORES, Files.size(file) / BYTES_WORTH_A_THREAD),
                     (key, cells, from) -> {
-                        totals.add(cells, ++rows[0], false);
-                        sink.accept(keyed ? key : RowSource.FIRST_ROW_NUMBER + rows[0] - 1, cells, from);
+                        sink.accept(keyed ? key : RowSource.FIRST_ROW_NUMBER + rows[0], cells, from);
+                        rows[0]++;
                     });
         } catch (SQLException | ParquetColumns.Unreadable e) {
             throw unreadable(e);
@@ -219,7 +218,6 @@ final class ParquetReader extends FormatReader {
             throw new ImportException(unsupported()
                     .orElse("only some of its rows can be read: it is damaged, or its row groups are too large"));
         }
-        totals.requireNone(rows[0]);
     }
 
     private long countRows() throws ImportException {
@@ -259,10 +257,9 @@ final class ParquetReader extends FormatReader {
                     }
                 }
             }
-            frame.key(names).filter(_ -> !header.contains(RowSource.KEY)).ifPresent(key -> {
-                header.add(RowSource.KEY);
-                stored.put(RowSource.KEY, new Stored(key, "BIGINT", false));
-            });
+            if (!header.contains(RowSource.KEY)) {
+                frame.requireNoKeyRange(names);
+            }
         } catch (SQLException e) {
             throw unreadable(e);
         }

@@ -2,24 +2,27 @@ package org.larkspur.ingest;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 
 /**
- * Finds a part that has just the rows of another, or of several in a row, in whatever order and format. Without keys, nothing
- * else would show that they were counted twice.
+ * Finds a part that has just the rows of another, or of several in a row, in whatever order and format. With keys, a copy would
+ * repeat those.
  */
 final class PartContents {
+    /** Two parts of flags may well be equal, but not two with so many different rows. */
+    private static final int MANY_DIFFERENT_ROWS = 50;
+
     private final List<Digest> parts = new ArrayList<>();
-    private final SharedRows<Path> shared = new SharedRows<>();
 
     /** The hashes of a part's rows are added, so that the digest of several parts is the sum of theirs. */
     final class Digest {
         private final Path name;
+        private final Set<Long> different = new HashSet<>();
 
         private long rows;
         private long sum;
-        private boolean varied;
 
         private Digest(Path name) {
             this.name = name;
@@ -31,8 +34,9 @@ final class PartContents {
                 // In 32 bits, since the program that saved a copy may have written fewer digits.
                 hash = mix(hash, Float.floatToIntBits((float) cells[at]));
             }
-            varied |= sum != rows * hash;
-            shared.add(name, hash);
+            if (different.size() < MANY_DIFFERENT_ROWS) {
+                different.add(hash);
+            }
             sum += hash;
             rows++;
         }
@@ -49,11 +53,13 @@ final class PartContents {
         return mixed ^ (mixed >>> 32);
     }
 
-    void requireNoCopy() throws ImportException {
+    /** @param counted whether the number of rows is stated. A copy may still stand in the place of a part that is as long */
+    void requireNoCopy(boolean counted) throws ImportException {
         parts.removeIf(part -> part.rows == 0);
         for (Digest part : parts) {
+            boolean doubtful = part.different.size() < MANY_DIFFERENT_ROWS;
             // One row over and over, as in a month without defaults, shows that different borrowers have that row.
-            if (part.rows > 1 && !part.varied) {
+            if ((part.rows > 1 && part.different.size() == 1) || (doubtful && counted)) {
                 continue;
             }
             List<Digest> others =
@@ -72,15 +78,12 @@ final class PartContents {
                     String originals = (last.rows == rows ? "" : others.get(first).name + " to ") + last.name;
                     throw new ImportException(
                             "%s has the same rows as %s. Move the copy away or, if these are other borrowers, %s"
-                                    .formatted(part.name, originals, Format.adviceToStateRows()));
+                                    .formatted(
+                                            part.name,
+                                            originals,
+                                            doubtful ? ControlTotal.ADVICE : "put them in one file"));
                 }
             }
-        }
-        Optional<SharedRows.Pair<Path>> copy = shared.overlapOver(0.5);
-        if (copy.isPresent()) {
-            throw new ImportException(
-                    "%s and %s have most of the rows of one of them in common. Move the copy away or, if these are other borrowers, %s"
-                            .formatted(copy.get().earlier(), copy.get().later(), Format.adviceToStateRows()));
         }
     }
 }

@@ -35,8 +35,7 @@ final class PartsReader extends FormatReader {
     PartsReader(Path folder, Format given, ColumnNames expected) throws IOException {
         this.format = given;
         ColumnNames names = expected;
-        List<Path> files = DataFiles.partsIn(folder);
-        for (Path file : files) {
+        for (Path file : DataFiles.partsIn(folder)) {
             Path name = folder.relativize(file);
             try {
                 if (DataFiles.isParquet(file) || !TextFile.isEmpty(file, given)) {
@@ -49,18 +48,10 @@ final class PartsReader extends FormatReader {
             } catch (ImportException e) {
                 throw e.in(name);
             }
-            if (parts.size() == 1 && mayHaveCopies()) {
-                PartNames.requireOwnNames(files.stream().map(folder::relativize).toList());
-            }
         }
         if (parts.isEmpty()) {
             throw new ImportException("it is empty");
         }
-    }
-
-    /** A copy would repeat keys, or exceed the stated number of rows. */
-    private boolean mayHaveCopies() {
-        return !hasKeys() && format.rows() == null;
     }
 
     private void add(Path name, FormatReader reader, ColumnNames names) throws ImportException {
@@ -146,7 +137,8 @@ final class PartsReader extends FormatReader {
     void read(List<Field> fields, RowSource.Sink sink) throws IOException {
         boolean keyed = hasKeys();
         long[] rows = {0};
-        boolean mayHaveCopies = mayHaveCopies() && !Field.allObserve(fields);
+        // A copy would repeat keys.
+        boolean mayHaveCopies = !keyed && !Field.allObserve(fields);
         Set<String> durations = durations();
         PartContents contents = new PartContents();
         for (Part part : parts) {
@@ -170,7 +162,7 @@ final class PartsReader extends FormatReader {
                 throw e.in(part.name);
             }
         }
-        contents.requireNoCopy();
+        contents.requireNoCopy(format.rows() != null);
     }
 
     private static void requireEmpty(Field field, double cell) throws ImportException {

@@ -106,14 +106,13 @@ public record SchemaFile(
     /** What a folder says of a dataset, with the fallback's in place of any file that it lacks. */
     public static SchemaFile in(Path folder, String dataset, SchemaFile fallback) throws IOException {
         SchemaFile shared = read(folder.resolve(dataset + SHARED), fallback);
+        Format earlier = (shared.format.equals(Format.NONE) ? fallback : shared).format.withoutRows();
         return shared.withRare(parse(
                         folder.resolve(dataset + RARE),
                         new TypeReference<>() {},
                         shared.rare.isEmpty() ? fallback.rareUnder(shared) : shared.rare))
-                .withFormat(parse(
-                        folder.resolve(dataset + Format.SUFFIX),
-                        new TypeReference<>() {},
-                        (shared.format.equals(Format.NONE) ? fallback : shared).format.withoutRows()));
+                .withFormat(parse(folder.resolve(dataset + Format.SUFFIX), new TypeReference<Format>() {}, earlier)
+                        .after(earlier));
     }
 
     /** Without those of the columns that a later schema has given up. */

@@ -78,6 +78,14 @@ public final class SourceFiles {
         }
     }
 
+    /** Its parts, and the files that list or count them. */
+    public static List<Path> filesOf(Path source) throws IOException {
+        List<Path> files = new ArrayList<>(partsOf(source));
+        files.addAll(Manifests.of(source));
+        Stream.of(ControlTotal.fileOf(source)).filter(Files::exists).forEach(files::add);
+        return files;
+    }
+
     static List<Path> sourcesIn(Path folder) throws IOException {
         List<Path> entries;
         try (Stream<Path> all = Files.list(folder.toAbsolutePath())) {
@@ -126,8 +134,10 @@ public final class SourceFiles {
 
     /** @param source a file, or a folder of parts */
     public static RowSource open(Path source, SchemaFile agreed) throws IOException {
-        FormatReader reader = FormatReader.open(source, agreed.format(), agreed.expectedNames());
-        return new DecodedRows(reader, agreed);
+        List<ControlTotal> totals = ControlTotal.of(source, agreed.format());
+        Format format = agreed.format()
+                .withRows(totals.isEmpty() ? null : totals.getFirst().rows());
+        return new DecodedRows(FormatReader.open(source, format, agreed.expectedNames()), agreed, totals);
     }
 
     /** Starts to load what will read this source, if that takes long. */

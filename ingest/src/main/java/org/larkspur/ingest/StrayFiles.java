@@ -22,7 +22,8 @@ public final class StrayFiles {
     /** A larger file is taken for something else, so that it cannot fill the heap. */
     private static final long MAX_SCHEMA_BYTES = 1 << 20;
 
-    private static final List<String> SETTINGS = List.of(SchemaFile.SHARED, SchemaFile.RARE, Format.SUFFIX);
+    private static final List<String> SETTINGS =
+            List.of(SchemaFile.SHARED, SchemaFile.RARE, Format.SUFFIX, ControlTotal.SUFFIX);
 
     private StrayFiles() {}
 
@@ -129,7 +130,8 @@ public final class StrayFiles {
     }
 
     private static boolean isSettingOf(String name, DatasetName dataset) {
-        return SETTINGS.stream().anyMatch(suffix -> name.equals(dataset + suffix));
+        return SETTINGS.stream().anyMatch(suffix -> name.equals(dataset + suffix))
+                || Manifests.isNamedAfter(name, dataset.name());
     }
 
     private static boolean isNamedAfter(String name, Set<DatasetName> datasets) {

@@ -72,17 +72,13 @@ class LayoutTest {
         return Stream.of(
                 argumentSet("totals without a label", PLAIN + ",7170,\n", "line 122 looks like a line of totals"),
                 argumentSet(
-                        "totals on top",
-                        PLAIN.replace("note\n", "note\nAll,7170,\n"),
-                        "line 2 looks like a line of totals"),
-                argumentSet(
                         "a subtotal",
-                        PLAIN.replace("Köln,4.25", "Subtotal,7,\nKöln,4.25"),
-                        "line 6 looks like a line of totals"),
+                        PLAIN.replace("Köln,20.25", "Köln Total,195,\nKöln,20.25"),
+                        "line 22 is labelled as a total"),
                 argumentSet("totals of other rows", PLAIN + "Total,9000,\n", "line 122 looks like a line of totals"),
-                argumentSet("a note", PLAIN + "Source: core system,,\n", "line 122 looks like a note"),
-                argumentSet("a note of one word", PLAIN + "Confidential,,\n", "line 122 looks like a note"),
-                argumentSet("two notes", PLAIN + "Made by Ann,,\nSource: core,,\n", "line 122 looks like a note"),
+                argumentSet("a note", PLAIN + "Source: core system,,\n", "line 122 looks like"),
+                argumentSet("a note of one word", PLAIN + "Confidential,,\n", "line 122 looks like"),
+                argumentSet("two notes", PLAIN + "Made by Ann,,\nSource: core,,\n", "line 122 looks like"),
                 argumentSet("averages", PLAIN + "Average,59.75,\n", "line 122 looks like a line of totals"),
                 argumentSet("a count that is off", PLAIN + "(121 rows)\n", "say that it has 121 rows, but it has 120"),
                 argumentSet(

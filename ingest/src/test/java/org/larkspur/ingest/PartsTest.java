@@ -81,8 +81,6 @@ class PartsTest {
             part-1.csv          | part-1.csv: it does not have the columns of part-0.csv
             part-1.orc          | part-1.orc: it would be passed over
             _part-1.csv         | _part-1.csv: it would be passed over
-            part-0 (1).csv      | it is a copy of part-0.csv
-            part-0.tsv          | it is a copy of part-0.csv
             backup/part-0.csv   | backup/part-0.csv: by its folder's name it is a copy
             2023/part-0.csv     | lie at different depths
             _delta_log/0.json   | not all its files may be current

@@ -39,7 +39,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.catalog.Column;
-import org.larkspur.testing.KnownIssue;
 
 /** Checksums, the end of a gzip stream, and the types that Arrow and pandas note. */
 class RecordedByTheFormatTest {
@@ -73,34 +72,25 @@ class RecordedByTheFormatTest {
         assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("column 'x' has periods");
     }
 
-    @Test
-    void anIndexThatPandasStoredAsARangeIsTheKey() throws Exception {
-        parquet(folder.resolve("loans.parquet"), "SELECT range x, hash(range) % 1000 y FROM range(150000)", """
-                , KV_METADATA {pandas: '{"index_columns": [{"kind": "range", "name": "key", "start": 100, "stop": 300100, "step": 2}]}'}""");
-        assertThat(Export.in(folder).rows().entrySet())
-                .hasSize(150_000)
-                .allMatch(row ->
-                        row.getKey() == 100 + 2 * row.getValue().getFirst().longValue());
+    /**
+     * By pyarrow, of frames with a RangeIndex named "key". One lacks its first 100 rows, and the other was sorted, so the range
+     * fits neither.
+     */
+    @ParameterizedTest
+    @ValueSource(strings = {"pandas-sliced.parquet", "pandas-sorted.parquet"})
+    void keysThatPandasNotedAsARangeAreRefused(String name) throws IOException {
+        Files.copy(Path.of("src/test/resources/parquet", name), folder.resolve("loans.parquet"));
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContainingAll("keys are not stored", "index=True");
     }
 
-    /** By pyarrow: a frame with RangeIndex(1000, 1400, name="key"), without its first 100 rows. */
-    @Test
-    void aRangeThatIsLongerThanItsFileIsNoKey() throws IOException {
-        assertThat(SourceFiles.open(Path.of("src/test/resources/parquet/pandas-sliced.parquet"), SchemaFile.NONE)
-                        .hasKeys())
-                .isFalse();
-    }
-
-    /** By pyarrow: x was 30, 10, 40, 20 under RangeIndex(1000, 1004, name="key"), and the table was then sorted by x. */
-    @Test
-    @KnownIssue(
-            value = "I7: a range of keys does not follow the rows that Arrow sorts",
-            symptom = "the first key's row")
-    void aKeyStaysWithItsRowWhenArrowSortsTheTable() throws IOException {
-        Files.copy(Path.of("src/test/resources/parquet/pandas-sorted.parquet"), folder.resolve("loans.parquet"));
-        assertThat(Export.in(folder).rows().get(1000L))
-                .as("the first key's row")
-                .containsExactly(30.0);
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"null | 7 x", "\"key\" | 7 x, 1 AS key"})
+    void aRangeWithoutANameOrBesideAStoredKeyIsNoObstacle(String name, String columns) throws Exception {
+        parquet(folder.resolve("loans.parquet"), "SELECT " + columns, """
+                , KV_METADATA {pandas: '{"index_columns": [{"kind": "range", "name": %s, "start": 0, "stop": 1, "step": 1}]}'}""".formatted(name));
+        assertThat(Export.in(folder).column(0)).containsExactly(7.0);
     }
 
     @Test

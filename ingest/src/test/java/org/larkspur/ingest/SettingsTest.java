@@ -144,6 +144,19 @@ class SettingsTest {
                 .hasSize(1);
     }
 
+    @Test
+    void aFormatThatHasOnlyTheRowsKeepsTheEarlierSettings() throws IOException {
+        format("\"missing\": [\"9999\"]");
+        SchemaFile served = SchemaFile.in(folder, "loans", SchemaFile.NONE);
+        Path file = write(folder.resolve("loans.csv"), "key,x\n1,9999\n");
+        format("\"rows\": 1");
+        assertThat(Export.of(file, SchemaFile.in(folder, "loans", served)).column(0))
+                .containsExactly(Double.NaN);
+        format("");
+        assertThat(Export.of(file, SchemaFile.in(folder, "loans", served)).column(0))
+                .containsExactly(9999.0);
+    }
+
     private void format(String settings) throws IOException {
         write(folder.resolve("loans.format.json"), "{" + settings + "}");
     }

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Summaries and headings are known by their numbers and their layout, in any language, and no word makes one of a borrower. */
+/** A line that says that it is a summary is named, and no word makes one of a borrower. */
 class SummaryLinesTest {
     private static final int BOOKS = Integer.getInteger("books", 200);
     private static final List<String> REGIONS = List.of("North", "South", "West");
@@ -33,36 +33,39 @@ class SummaryLinesTest {
     @TempDir
     Path folder;
 
-    /** The line follows so many loans, and is about those from one to another. */
+    /** The line follows so many loans. An owner who counts the file's lines states 451 rows. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            key    | 150 | 0   | 150 | North Total,150,SUM,5.43
-            key    | 300 | 150 | 300 | Yhteensä,150,SUM,
-            key    | 450 | 0   | 450 | Count,450,450,450
-            key    | 450 | 0   | 450 | Total,450,9000,5.5
-            number | 0   | 0   | 150 | North Average,,MEAN,5.43
-            number | 150 | 150 | 300 | South Average,,MEAN,5.43
-            number | 150 | 0   | 150 | North,Keskiarvo,MEAN,5.43
-            number | 450 | 0   | 450 | Portfolio median,all products,MEDIAN,5.43
-            number | 450 | 0   | 450 | Suurin,,MAX,5.43
-            number | 450 | 0   | 450 | 90th percentile,,45000,
-            number | 450 | 0   | 450 | Whole bank,,99000000,5.43
-            number | 450 | 0   | 450 | Painotettu keskiarvo,,31000,5.43
-            number | 0   | 0   | 1   | North,,,
-            number | 150 | 0   | 1   | Region 2: South,,,
+            key    | 150 | false | North Total,150,SUM,5.43
+            number | 150 | false | Subtotal,,SUM,
+            number | 150 | true  | Total North,,SUM,5.43
+            number | 300 | true  | Zwischensumme,,SUM,
+            key    | 450 | true  | Total,450,SUM,5.5
             """)
-    void aSummaryOrAHeadingIsNamed(String second, int after, int from, int to, String line) {
-        double[] group = DoubleStream.of(amounts).limit(to).skip(from).sorted().toArray();
-        double sum = DoubleStream.of(group).sum();
+    void aLabelledSumIsNamedWhateverIsStated(String second, int after, boolean stated, String line) throws IOException {
         List<String> rows = loans();
         rows.add(
                 after,
-                line.replace("SUM", cents(sum))
-                        .replace("MEAN", cents(sum / group.length))
-                        .replace("MEDIAN", cents(group[group.length / 2]))
-                        .replace("MAX", cents(group[group.length - 1])));
-        assertThatThrownBy(() -> read(second, rows))
-                .hasMessageContainingAll("line " + (after + 2) + " looks like", "\"rows\"");
+                line.replace("SUM", cents(DoubleStream.of(amounts).limit(after).sum())));
+        if (stated) {
+            write(folder.resolve("loans.rows"), "451");
+        }
+        assertThatThrownBy(() -> read(second, rows)).hasMessageContaining("line " + (after + 2) + " is labelled");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            key    | Count,450,450,450
+            key    | Total,450,9000,5.5
+            number | Weighted average,,31000,5.43
+            number | Source: core system,,,
+            """)
+    void aSummaryOrANoteAtTheEndIsNamedUntilTheRowsAreStated(String second, String line) throws IOException {
+        List<String> rows = loans();
+        rows.add(line);
+        assertThatThrownBy(() -> read(second, rows)).hasMessageContainingAll("line 452 looks like", "<dataset>.rows");
+        write(folder.resolve("loans.rows"), "451");
+        assertThat(read(second, rows).rows()).hasSize(451);
     }
 
     @ParameterizedTest
@@ -84,39 +87,11 @@ class SummaryLinesTest {
         assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("line 302 looks like");
     }
 
-    @ParameterizedTest
-    @CsvSource({"0, Average", "150, Average", "150, Subtotal", "299, MEDIAN:"})
-    void soIsOneAboveTheLastLineUntilTheRowsAreStated(int at, String label) throws IOException {
-        write(folder.resolve("loans.schema.json"), "{\"skip\": [\"who\"]}");
-        write(
-                folder.resolve("loans.csv"),
-                lines(
-                        "who,term",
-                        301,
-                        row -> row == at
-                                ? label + ",32"
-                                : (row == 20 ? "Max" : word(row)) + "," + 12 * random.nextInt(1, 6)));
-        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("line " + (at + 2) + " looks like");
-
-        write(folder.resolve("loans.format.json"), "{\"rows\": 301}");
-        assertThat(Export.in(folder).rows()).hasSize(301);
-    }
-
     @Test
     void aLineWithAKeyAndNoLabelIsALoanWhateverItAddsUpTo() throws IOException {
         List<String> rows = loans();
         rows.add(150, "North,7," + cents(DoubleStream.of(amounts).limit(150).sum()) + ",");
         assertThat(read("key", rows).rows()).hasSize(451);
-    }
-
-    @Test
-    void aBorrowersSecondLoanIsNoMedian() throws IOException {
-        write(folder.resolve("loans.schema.json"), "{\"skip\": [\"who\"]}");
-        amounts[0] = 25_000.37;
-        write(
-                folder.resolve("loans.csv"),
-                lines("who,income", 6000, row -> word(row / 2) + "," + (row < 900 ? amounts[row / 2] : row + 0.25)));
-        assertThat(Export.in(folder).rows()).hasSize(6000);
     }
 
     @Test

@@ -23,7 +23,6 @@ import org.larkspur.site.boundary.MissingLine;
 import org.larkspur.site.boundary.RecordedLoss;
 import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Published;
-import org.larkspur.site.store.RepeatedRows;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 
@@ -36,12 +35,6 @@ public final class SiteAdmin {
 
     /** Or with this, if its rows are to be added to those that are served. */
     static final String APPENDING = SiteStore.APPEND_FLAG + " ";
-
-    /** Or with this, if they are to be added even where they repeat an earlier append. */
-    static final String APPENDING_REPEATS = RepeatedRows.FLAG + " ";
-
-    /** Or with this, if such rows are to be left out. */
-    static final String SKIPPING_REPEATS = RepeatedRows.SKIP_FLAG + " ";
 
     private static final Duration RETRY = Duration.ofMillis(200);
     /** A site that was started a moment ago has not opened its port yet. */
@@ -60,13 +53,8 @@ public final class SiteAdmin {
     }
 
     /** The same, for a folder of rows that are to be added to the site's datasets. */
-    public static Published append(SiteConfig config, Path folder, RepeatedRows repeats) throws IOException {
-        String flag = switch (repeats) {
-            case REFUSE -> APPENDING;
-            case ALLOW -> APPENDING_REPEATS;
-            case SKIP -> SKIPPING_REPEATS;
-        };
-        return send(config, flag, folder);
+    public static Published append(SiteConfig config, Path folder) throws IOException {
+        return send(config, APPENDING, folder);
     }
 
     private static Published send(SiteConfig config, String flag, Path folder) throws IOException {

@@ -32,6 +32,8 @@ import org.larkspur.site.boundary.KeptSegments;
  * @param memoryBytes the budget for all that grows with rows
  * @param diskShare of the free space under {@code stateDir}, that the spill may count on; 1 unless sites share a disk
  * @param http where health, metrics and publication are served
+ * @param trial whether it takes an export whose number of rows nobody has stated. That lets a local cluster take plain files.
+ *     It is off because a subtotal or a copied part may then count as loans. Leave it off at a real site. See journal/5100
  */
 public record SiteConfig(
         String name,
@@ -50,7 +52,8 @@ public record SiteConfig(
         long memoryBytes,
         double diskShare,
         int scanThreads,
-        Http http) {
+        Http http,
+        boolean trial) {
 
     /** PEM files. */
     public record Tls(Path certificate, Path privateKey, Path authority) {}
@@ -83,7 +86,8 @@ public record SiteConfig(
     }
 
     public static SiteConfig read(Path file) throws IOException {
-        return JsonFile.read(file, SiteConfig.class, Map.of("disk_share", 1, "boundary_log_archives", List.of()));
+        return JsonFile.read(
+                file, SiteConfig.class, Map.of("disk_share", 1, "boundary_log_archives", List.of(), "trial", false));
     }
 
     public void write(Path file) throws IOException {

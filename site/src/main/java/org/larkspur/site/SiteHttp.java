@@ -19,7 +19,6 @@ import org.larkspur.site.policy.ExposedColumns;
 import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.Published;
-import org.larkspur.site.store.RepeatedRows;
 import org.larkspur.site.store.SiteStore;
 
 /** What the site's own operator can reach: health, metrics and publication. No data passes here. */
@@ -131,10 +130,6 @@ final class SiteHttp implements AutoCloseable {
     private static Published carryOut(String request, SiteStore store) throws IOException {
         if (request.startsWith(SiteAdmin.APPENDING)) {
             return store.append(Path.of(request.substring(SiteAdmin.APPENDING.length())));
-        } else if (request.startsWith(SiteAdmin.APPENDING_REPEATS)) {
-            return store.append(Path.of(request.substring(SiteAdmin.APPENDING_REPEATS.length())), RepeatedRows.ALLOW);
-        } else if (request.startsWith(SiteAdmin.SKIPPING_REPEATS)) {
-            return store.append(Path.of(request.substring(SiteAdmin.SKIPPING_REPEATS.length())), RepeatedRows.SKIP);
         } else if (request.startsWith(SiteAdmin.ALLOWING_DROPS)) {
             return store.publishAndReport(
                     Path.of(request.substring(SiteAdmin.ALLOWING_DROPS.length())), DroppedRows.ALLOW);

@@ -202,7 +202,8 @@ public record SiteNode(
                 () -> policy.current().threshold(),
                 GRACE,
                 logFolders,
-                () -> policy.current().needsApprovals());
+                () -> policy.current().needsApprovals(),
+                config.trial());
     }
 
     /** Why the site can answer no job, if it cannot. */

@@ -74,7 +74,8 @@ class SiteMainTest {
                     64 << 20,
                     1,
                     1,
-                    new SiteConfig.Http("127.0.0.1", free.getLocalPort()));
+                    new SiteConfig.Http("127.0.0.1", free.getLocalPort()),
+                    true);
         }
         config.write(root.resolve("site.json"));
     }

@@ -20,7 +20,7 @@ final class RetainedSources {
 
     /** A second link costs no space. Across file systems it has to be a copy. */
     static void keep(DataFile file, Path folder) throws IOException {
-        for (Path part : SourceFiles.partsOf(file.path())) {
+        for (Path part : SourceFiles.filesOf(file.path())) {
             Path kept = folder.resolve(file.path().getParent().relativize(part));
             Files.createDirectories(kept.getParent());
             try {

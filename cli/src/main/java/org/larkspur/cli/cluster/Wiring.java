@@ -111,7 +111,8 @@ record Wiring(RunFolder folder, ClusterLayout layout) {
                 layout.conditions().siteMemoryBytes(),
                 diskShare(name),
                 cpuShare(name).threads(),
-                new SiteConfig.Http(Ports.HOST, ports.metrics(name)));
+                new SiteConfig.Http(Ports.HOST, ports.metrics(name)),
+                true);
     }
 
     /** The sites spill to one disk, each about as much as it has to scan. */

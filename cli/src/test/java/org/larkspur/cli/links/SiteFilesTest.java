@@ -272,6 +272,7 @@ class SiteFilesTest {
                 16 << 20,
                 1,
                 1,
-                new SiteConfig.Http("127.0.0.1", 0));
+                new SiteConfig.Http("127.0.0.1", 0),
+                true);
     }
 }

@@ -85,7 +85,8 @@ final class Lender implements AutoCloseable {
                         () -> threshold,
                         Duration.ZERO,
                         List.of(),
-                        () -> true),
+                        () -> true,
+                        true),
                 export(book));
         this.evaluator = new Evaluator(1, 1 << 26, root.resolve("spill"));
     }

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.larkspur.algebra.catalog.Column;
@@ -127,13 +126,9 @@ public final class Fingerprints implements AutoCloseable {
     }
 
     private static void count(List<Path> files, int[] buckets, int sign) throws IOException {
-        forEachHash(files, hash -> buckets[(int) hash & (BUCKETS - 1)] += sign);
-    }
-
-    static void forEachHash(List<Path> files, LongConsumer action) throws IOException {
         try (Fingerprints rows = new Fingerprints(files)) {
             for (; !rows.ended; rows.advance()) {
-                action.accept(rows.hash);
+                buckets[(int) rows.hash & (BUCKETS - 1)] += sign;
             }
         }
     }

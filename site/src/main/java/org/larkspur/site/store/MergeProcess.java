@@ -24,7 +24,7 @@ public final class MergeProcess {
     private static final long LEAST_HEAP_MIB = 768;
     private static final int BLOCKS_IN_THE_HEAP = 9;
 
-    record Task(List<Segment> shared, List<String> old, List<String> fresh, long offset) {}
+    record Task(List<Segment> shared, List<String> old, List<String> fresh) {}
 
     private MergeProcess() {}
 
@@ -43,7 +43,7 @@ public final class MergeProcess {
         new ObjectMapper()
                 .writeValue(
                         taskFileIn(draft).toFile(),
-                        new Task(shared.segments(), pathsOf(rest.old()), pathsOf(rest.fresh()), rest.offset()));
+                        new Task(shared.segments(), pathsOf(rest.old()), pathsOf(rest.fresh())));
         String report = run(draft, keySecret, Math.max(LEAST_HEAP_MIB, (BLOCKS_IN_THE_HEAP * blockBytes) >> 20));
         if (report.startsWith(WRITTEN)) {
             return new TableId(report.substring(WRITTEN.length()));
@@ -76,7 +76,7 @@ public final class MergeProcess {
         TableDraft draft = new TableDraft(Path.of(arguments[0]));
         try {
             Task task = new ObjectMapper().readValue(taskFileIn(draft).toFile(), Task.class);
-            MergedRows rest = new MergedRows(rowsOf(task.old()), rowsOf(task.fresh()), task.offset());
+            MergedRows rest = new MergedRows(rowsOf(task.old()), rowsOf(task.fresh()));
             reports.println(WRITTEN
                     + TableWriter.extend(new SegmentList(task.shared()), rest, draft, new Secret(Path.of(arguments[1])))
                             .hex());

@@ -5,12 +5,8 @@ import java.util.List;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.ingest.RowSource;
 
-/**
- * Served rows and new ones, in the order of their keys.
- *
- * @param offset is added to the new rows' keys; those of rows without keys are their positions
- */
-record MergedRows(StoredRows old, StoredRows fresh, long offset) implements RowSource {
+/** Served rows and new ones, in the order of their keys. */
+record MergedRows(StoredRows old, StoredRows fresh) implements RowSource {
     @Override
     public List<String> columns() {
         return old.columns();
@@ -22,19 +18,14 @@ record MergedRows(StoredRows old, StoredRows fresh, long offset) implements RowS
     }
 
     @Override
-    public boolean hasKeys() {
-        return old.hasKeys();
-    }
-
-    @Override
     public void sendTo(Sink sink) throws IOException {
         try (StoredRows.Cursor served = old.from(0);
                 StoredRows.Cursor added = fresh.from(0)) {
             while (served.hasRow() || added.hasRow()) {
-                if (!added.hasRow() || (served.hasRow() && served.key() < added.key() + offset)) {
+                if (!added.hasRow() || (served.hasRow() && served.key() < added.key())) {
                     served.send(served.key(), sink);
                 } else {
-                    added.send(added.key() + offset, sink);
+                    added.send(added.key(), sink);
                 }
             }
         }

@@ -38,8 +38,6 @@ public record Published(DataVersion version, String summary) {
             return "Not in the folder, and served as before";
         } else if (change.before().isEmpty()) {
             return "Added";
-        } else if (appended && change.keepsItsTable() && !change.after().hasKeys()) {
-            return "Not appended, since these very rows were added before";
         } else if (appended) {
             return change.keepsItsTable() ? "Not appended, since it has these very rows already" : "Appended to";
         }

@@ -57,7 +57,7 @@ record SegmentedTable(SegmentList list, List<TableFile> files) {
     private static boolean begins(TableFile longer, TableFile shorter) throws IOException {
         long alike = (long) Table.BLOCK_ROWS
                 * longer.footer().blocks().firstInCommonWith(shorter.footer().blocks());
-        return new StoredRows(List.of(longer)).hasAt(0, new StoredRows(List.of(shorter)), alike);
+        return new StoredRows(List.of(longer)).beginsWith(new StoredRows(List.of(shorter)), alike);
     }
 
     ColumnStatistics statistics(int column) {

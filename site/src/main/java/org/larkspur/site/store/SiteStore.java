@@ -56,7 +56,7 @@ public final class SiteStore implements AutoCloseable {
     public record Current(Snapshot snapshot, PublicationState publication) {}
 
     private interface Delivery {
-        List<Part> to(TableImporter importer, AppendedFiles appended) throws IOException;
+        List<Part> to(SiteStore store) throws IOException;
     }
 
     /**
@@ -71,15 +71,14 @@ public final class SiteStore implements AutoCloseable {
     public static SiteStore open(
             StoreSettings settings, Path firstVersion, List<UnlistedTable> unlisted, StartChecks checks)
             throws IOException {
-        return open(
-                settings, (importer, _) -> importer.first(firstVersion), Optional.of(firstVersion), unlisted, checks);
+        return open(settings, store -> store.importFirst(firstVersion), Optional.of(firstVersion), unlisted, checks);
     }
 
     /** The same, for rows that come from a program. They cannot be rebuilt if the state disk is lost. */
     public static SiteStore open(StoreSettings settings, Map<DatasetName, RowSource> firstVersion) throws IOException {
         return open(
                 settings,
-                (importer, _) -> importer.fromMemory(firstVersion),
+                store -> store.importer.fromMemory(firstVersion),
                 Optional.empty(),
                 List.of(),
                 StartChecks.USUAL);
@@ -260,20 +259,15 @@ public final class SiteStore implements AutoCloseable {
 
     /** The same, with what became of each dataset. */
     public Published publishAndReport(Path folder, DroppedRows drops) throws IOException {
-        return publishFolder(folder, drops, Optional.empty());
+        return publishFolder(folder, drops, false);
     }
 
     /** Adds the rows of all of a folder's datasets to those that are served, or of none. To repeat it changes nothing. */
     public Published append(Path folder) throws IOException {
-        return append(folder, RepeatedRows.REFUSE);
+        return publishFolder(folder, DroppedRows.REFUSE, true);
     }
 
-    public Published append(Path folder, RepeatedRows repeats) throws IOException {
-        return publishFolder(folder, DroppedRows.REFUSE, Optional.of(repeats));
-    }
-
-    /** @param append empty if the files replace their datasets */
-    private Published publishFolder(Path folder, DroppedRows drops, Optional<RepeatedRows> append) throws IOException {
+    private Published publishFolder(Path folder, DroppedRows drops, boolean append) throws IOException {
         SourceStamps stamps = SourceStamps.of(folder);
         disks.lock();
         try {
@@ -286,16 +280,20 @@ public final class SiteStore implements AutoCloseable {
                 restorer.mendSchema(part);
             }
             archive.requireSchemas(served, delivered, folder);
+            if (append) {
+                appender.requireAppendable(sources, served);
+            }
+            new TotalsRule(settings, Map.of()).requireStated(sources);
             Map<DatasetName, Long> read = new HashMap<>();
-            Delivery delivery = (reader, appended) -> {
-                List<Part> parts = stamps.requireUnchanged(
-                        append.isPresent() ? appender.read(folder, served) : reader.next(folder, drops));
+            Delivery delivery = _ -> {
+                List<Part> parts =
+                        stamps.requireUnchanged(append ? importer.first(folder) : importer.next(folder, drops));
                 parts.forEach(part ->
                         read.put(part.dataset(), directory.table(part.table()).rows()));
-                return append.isPresent() ? appender.append(sources, parts, served, append.get(), appended) : parts;
+                return append ? appender.append(sources, parts, served) : parts;
             };
             List<DatasetChange> changes = publish(delivery, found -> drops.check(found, folder));
-            return Published.of(current().version(), changes, read, strays, append.isPresent());
+            return Published.of(current().version(), changes, read, strays, append);
         } finally {
             disks.unlock();
         }
@@ -304,7 +302,7 @@ public final class SiteStore implements AutoCloseable {
     public DataVersion publish(Map<DatasetName, RowSource> datasets) throws IOException {
         disks.lock();
         try {
-            publish((importer, _) -> importer.fromMemory(datasets), _ -> {});
+            publish(_ -> importer.fromMemory(datasets), _ -> {});
             return current().version();
         } finally {
             disks.unlock();
@@ -387,10 +385,20 @@ public final class SiteStore implements AutoCloseable {
         }
     }
 
+    private List<Part> importFirst(Path folder) throws IOException {
+        Map<DatasetName, Path> sources = SourceFiles.in(folder);
+        TotalsRule rule =
+                new TotalsRule(settings, missed.get().map(NumberedVersion::rows).orElse(Map.of()));
+        rule.requireStated(sources);
+        List<Part> parts = importer.first(folder);
+        rule.requireRemembered(sources, parts, directory);
+        return parts;
+    }
+
     private void publishFirst(Delivery delivery, List<UnlistedTable> unlisted) throws IOException {
         UnlistedTables earlier = UnlistedTables.in(settings.folder(), directory, archive, unlisted);
         recorder.spareUntilServing(earlier.lists());
-        publish((_, appended) -> earlier.requireMostRowsKept(delivery.to(importer, appended), directory), _ -> {});
+        publish(_ -> earlier.requireMostRowsKept(delivery.to(this), directory), _ -> {});
     }
 
     private List<DatasetChange> publish(Delivery delivery, Publisher.LossCheck drops) throws IOException {
@@ -400,9 +408,8 @@ public final class SiteStore implements AutoCloseable {
                 throw new IOException("the site is stopping");
             }
             List<Publication> served = versions.publications();
-            AppendedFiles appended = new AppendedFiles(files.record().appended());
-            Publisher.Ready ready = new Publisher(settings, directory, archive, restorer)
-                    .prepare(versions, delivery.to(importer, appended), drops);
+            Publisher.Ready ready =
+                    new Publisher(settings, directory, archive, restorer).prepare(versions, delivery.to(this), drops);
             Publication next = ready.publication();
             if (!served.isEmpty()) {
                 catchUp();
@@ -415,7 +422,7 @@ public final class SiteStore implements AutoCloseable {
                         .filter(dataset -> served.getLast().part(dataset).isEmpty() && !seen.contains(dataset.name()))
                         .toList());
             }
-            recorder.commit(next, appended);
+            recorder.commit(next);
             catchUp();
             listeners.forEach(Runnable::run);
             return ready.changes();

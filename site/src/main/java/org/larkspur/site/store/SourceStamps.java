@@ -22,7 +22,7 @@ record SourceStamps(Path folder, Map<Path, Optional<FileStamp>> stamps) {
     static SourceStamps of(Path folder) throws IOException {
         Set<Path> files = new HashSet<>();
         for (Path source : SourceFiles.in(folder).values()) {
-            files.addAll(SourceFiles.partsOf(source));
+            files.addAll(SourceFiles.filesOf(source));
         }
         try (DirectoryStream<Path> beside = Files.newDirectoryStream(folder, "*.*.json")) {
             beside.forEach(files::add);

@@ -16,6 +16,7 @@ import org.larkspur.algebra.id.SiteId;
  * @param grace how long all versions stay after a start, so that the jobs that had pinned them can pin them again
  * @param logFolders those of the boundary log, where the number of the last publication is noted too
  * @param needsApprovals whether the policy, as it stands, admits only some scripts
+ * @param trial whether it takes an export without a control total
  */
 public record StoreSettings(
         SiteId site,
@@ -26,8 +27,9 @@ public record StoreSettings(
         IntSupplier threshold,
         Duration grace,
         List<Path> logFolders,
-        BooleanSupplier needsApprovals) {
-    /** For a store that has no boundary log beside it, and admits any script. */
+        BooleanSupplier needsApprovals,
+        boolean trial) {
+    /** For a trial's store that has no boundary log beside it, and admits any script. */
     public StoreSettings(
             SiteId site,
             Path folder,
@@ -36,6 +38,6 @@ public record StoreSettings(
             Secret siteSecret,
             IntSupplier threshold,
             Duration grace) {
-        this(site, folder, archiveFolder, keyDigestSecret, siteSecret, threshold, grace, List.of(), () -> false);
+        this(site, folder, archiveFolder, keyDigestSecret, siteSecret, threshold, grace, List.of(), () -> false, true);
     }
 }

@@ -38,14 +38,14 @@ record StoredRows(List<TableFile> files) implements RowSource {
     }
 
     /**
-     * Whether the other's rows are here from that row on, bit for bit, with keys that are greater by as much.
+     * Whether the other's rows are the first ones here, bit for bit.
      *
      * @param known how many of its first rows need not be compared
      */
-    boolean hasAt(long row, StoredRows other, long known) throws IOException {
-        try (Cursor own = from(row + known);
+    boolean beginsWith(StoredRows other, long known) throws IOException {
+        try (Cursor own = from(known);
                 Cursor theirs = other.from(known)) {
-            while (theirs.hasRow() && own.hasRow() && own.key() == theirs.key() + row && own.hasCellsOf(theirs)) {
+            while (theirs.hasRow() && own.hasRow() && own.key() == theirs.key() && own.hasCellsOf(theirs)) {
                 own.skip();
                 theirs.skip();
             }

@@ -4,20 +4,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.ingest.ImportException;
-import org.larkspur.ingest.SharedRows;
-import org.larkspur.ingest.SourceFiles;
 import org.larkspur.site.store.Publication.Part;
 
 /**
@@ -32,12 +27,8 @@ record TableAppender(
         Secret keySecret) {
     private static final String WHOLE = "publish the whole dataset, without " + SiteStore.APPEND_FLAG;
 
-    /** Well under half, since an export may hold last month's rows beside a larger month's. */
-    private static final double MOST_IN_COMMON = 0.25;
-
-    /** @return for each dataset in the folder, a table of the folder's rows */
-    List<Part> read(Path folder, Publication served) throws IOException {
-        Map<DatasetName, Path> files = SourceFiles.in(folder);
+    /** Before any file is read. */
+    void requireAppendable(Map<DatasetName, Path> files, Publication served) throws ImportException {
         for (Map.Entry<DatasetName, Path> file : files.entrySet()) {
             if (served.part(file.getKey()).isEmpty()) {
                 throw new ImportException(
@@ -49,19 +40,19 @@ record TableAppender(
                                                         .toList(),
                                                 WHOLE))
                         .in(file.getValue());
+            } else if (!directory
+                    .table(served.part(file.getKey()).orElseThrow().table())
+                    .hasKeys()) {
+                throw new ImportException(
+                                "'%s' has no column 'key', without which nothing shows whether a row is there already. So %s. To append next time, give its rows keys"
+                                        .formatted(file.getKey(), WHOLE))
+                        .in(file.getValue());
             }
         }
-        return importer.first(folder);
     }
 
     /** @return for each of the tables that were read, its dataset's table with those rows */
-    List<Part> append(
-            Map<DatasetName, Path> files,
-            List<Part> read,
-            Publication served,
-            RepeatedRows repeats,
-            AppendedFiles earlier)
-            throws IOException {
+    List<Part> append(Map<DatasetName, Path> files, List<Part> read, Publication served) throws IOException {
         List<Addition> additions = new ArrayList<>();
         for (Part added : read) {
             try {
@@ -70,23 +61,9 @@ record TableAppender(
                 throw e.in(files.get(added.dataset()));
             }
         }
-        Set<DatasetName> repeated = new TreeSet<>();
-        Set<DatasetName> fresh = new TreeSet<>();
-        for (Addition addition : additions) {
-            DatasetName dataset = addition.served().dataset();
-            if (!addition.old().hasKeys() && (earlier.note(addition.added(), files.get(dataset)) || addition.seen())) {
-                repeated.add(dataset);
-            } else if (!addition.seen()) {
-                if (!addition.old().hasKeys() && repeats != RepeatedRows.ALLOW) {
-                    requireFewInCommon(addition, files.get(dataset));
-                }
-                fresh.add(dataset);
-            }
-        }
-        Set<DatasetName> growing = repeats.toAppend(repeated, fresh, files);
         List<Part> parts = new ArrayList<>();
         for (Addition addition : additions) {
-            parts.add(growing.contains(addition.served().dataset()) ? append(addition) : addition.served());
+            parts.add(addition.seen() ? addition.served() : append(addition));
         }
         return parts;
     }
@@ -97,29 +74,27 @@ record TableAppender(
     private Addition checked(Part served, Part added) throws IOException {
         SegmentedTable old = directory.table(served.table());
         SegmentedTable fresh = directory.table(added.table());
-        requireKeysAlike(old, fresh);
+        requireKeys(old, fresh);
         requireColumnsAlike(old.schema(), fresh.schema());
         return new Addition(
                 served,
                 new Part(added.dataset(), added.table(), added.schema(), currenciesOf(served, added)),
                 old,
                 fresh,
-                old.hasKeys() ? holdsAlready(old, fresh, served.dataset()) : wasAppended(old, fresh, served.dataset()));
+                holdsAlready(old, fresh, served.dataset()));
     }
 
     private Part append(Addition addition) throws IOException {
         SegmentedTable old = addition.old();
         SegmentedTable fresh = addition.fresh();
         List<Segment> segments = old.list().segments();
-        long firstKey = old.hasKeys() ? fresh.list().segments().getFirst().firstKey() : Long.MAX_VALUE;
+        long firstKey = fresh.list().segments().getFirst().firstKey();
         int kept = (int) segments.stream()
                 .limit(segments.size() - 1L)
                 .takeWhile(segment -> segment.lastKey() < firstKey)
                 .count();
         MergedRows rest = new MergedRows(
-                new StoredRows(old.files().subList(kept, segments.size())),
-                new StoredRows(fresh.files()),
-                old.hasKeys() ? 0 : old.rows());
+                new StoredRows(old.files().subList(kept, segments.size())), new StoredRows(fresh.files()));
         TableDraft draft = directory.newDraft();
         SegmentList shared = new SegmentList(segments.subList(0, kept));
         TableId table = MergeProcess.extend(shared, rest, draft, keySecret);
@@ -128,13 +103,9 @@ record TableAppender(
         return new Part(added.dataset(), table, added.schema(), added.currencies());
     }
 
-    private static void requireKeysAlike(SegmentedTable old, SegmentedTable fresh) throws ImportException {
-        if (old.hasKeys() != fresh.hasKeys()) {
-            throw new ImportException(
-                    old.hasKeys()
-                            ? "it has no column 'key', unlike the dataset that it is to be added to"
-                            : "it has a column 'key', unlike the dataset that it is to be added to. Leave that out, or "
-                                    + WHOLE);
+    private static void requireKeys(SegmentedTable old, SegmentedTable fresh) throws ImportException {
+        if (!fresh.hasKeys()) {
+            throw new ImportException("it has no column 'key', unlike the dataset that it is to be added to");
         } else if (fresh.hasDuplicateKey()) {
             throw new ImportException(
                     "column 'key' has a duplicate: two of the new rows have the same key (KEY_MISMATCH)");
@@ -215,34 +186,5 @@ record TableAppender(
                     WHOLE));
         }
         return taken > 0;
-    }
-
-    /** A cumulative or corrected export would count rows twice. To skip it would lose its new rows, so it is refused even then. */
-    private void requireFewInCommon(Addition addition, Path file) throws IOException {
-        DatasetName dataset = addition.served().dataset();
-        SharedRows<String> shared = new SharedRows<>();
-        Fingerprints.forEachHash(
-                restorer.fingerprintsOf(addition.old().list().segments(), dataset), hash -> shared.add("served", hash));
-        Fingerprints.forEachHash(
-                restorer.fingerprintsOf(addition.fresh().list().segments(), dataset), hash -> shared.add("new", hash));
-        if (shared.overlapOver(MOST_IN_COMMON).isPresent()) {
-            throw new ImportException(
-                            "'%s' has many of these rows already, as if the export were cumulative or corrected, and without a column 'key' they would count twice. Nothing was appended. Leave those rows out, or %s. If they are new rows with the same values, add %s"
-                                    .formatted(dataset, WHOLE, RepeatedRows.FLAG))
-                    .in(file);
-        }
-    }
-
-    /** Rows without keys may well repeat others. They may be a repeated append only if the dataset once grew by exactly them. */
-    private boolean wasAppended(SegmentedTable old, SegmentedTable fresh, DatasetName dataset) throws IOException {
-        Set<Long> lengths = new HashSet<>(restorer.rememberedSizes(dataset));
-        lengths.add(0L);
-        for (long length : lengths) {
-            if (lengths.contains(length + fresh.rows())
-                    && new StoredRows(old.files()).hasAt(length, new StoredRows(fresh.files()), 0)) {
-                return true;
-            }
-        }
-        return false;
     }
 }

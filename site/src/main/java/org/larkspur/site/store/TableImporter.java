@@ -177,6 +177,6 @@ final class TableImporter {
 
     private static ImportException duplicateKey() {
         return new ImportException(
-                "column 'key' has a duplicate: two rows have the same key (KEY_MISMATCH). A dataset that is never joined may leave the column out");
+                "column 'key' has a duplicate: two rows have the same key (KEY_MISMATCH). A dataset that is never joined or appended to may leave the column out");
     }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.site.store.Publication.Part;
@@ -121,11 +120,6 @@ final class TableRestorer {
     /** From whichever disk has it. */
     Optional<SegmentList> listOf(TableId table) {
         return directory.listOf(table).or(() -> archive.listOf(table));
-    }
-
-    /** How many rows the dataset had in each of the versions that rule 7 remembers. */
-    Set<Long> rememberedSizes(DatasetName dataset) throws IOException {
-        return rememberedLists(dataset).stream().map(SegmentList::rows).collect(Collectors.toSet());
     }
 
     List<SegmentList> rememberedLists(DatasetName dataset) throws IOException {

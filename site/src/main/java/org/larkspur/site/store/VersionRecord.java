@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +18,9 @@ import org.larkspur.protocol.codec.NumberedVersion;
  * @param lastServed while one is missed, the latest publication from before the site knew of that. It has served none since
  * @param publications those that jobs may still use, oldest first
  * @param tables those that were published lately, served or not, each dataset's latest first
- * @param appended for {@link AppendedFiles}
  * @param retired those of the publications on which no new job may begin
  */
+@JsonIgnoreProperties("appended") // A stored list may have hashes of files without keys, which nothing needs.
 record VersionRecord(
         NumberedVersion latest,
         List<String> earlier,
@@ -27,11 +28,9 @@ record VersionRecord(
         List<NumberedVersion> lastServed,
         List<Publication> publications,
         List<Publication.Part> tables,
-        List<String> appended,
         List<DataVersion> retired) {
     static final VersionRecord EMPTY = new VersionRecord(
             new NumberedVersion(0, new DataVersion("none"), Map.of()),
-            List.of(),
             List.of(),
             List.of(),
             List.of(),
@@ -88,7 +87,7 @@ record VersionRecord(
         List<String> before = same ? earlier : latestAndEarlier(PUBLICATIONS_REMEMBERED);
         NumberedVersion numbered =
                 NumberedVersion.of(latest.number() + (same ? 0 : 1), current.version(), schemas, current.holdings());
-        return new VersionRecord(numbered, before, missed, lastServed, served, tables, appended, retired)
+        return new VersionRecord(numbered, before, missed, lastServed, served, tables, retired)
                 .remembering(served.getLast());
     }
 
@@ -107,7 +106,6 @@ record VersionRecord(
                 List.of(),
                 publications,
                 tables,
-                appended,
                 retired);
     }
 
@@ -119,20 +117,15 @@ record VersionRecord(
                 seen.map(_ -> served()).stream().toList(),
                 publications,
                 tables,
-                appended,
                 retired);
     }
 
-    VersionRecord withAppended(List<String> hashes) {
-        return new VersionRecord(latest, earlier, missed, lastServed, publications, tables, hashes, retired);
-    }
-
     VersionRecord listing(List<Publication> served, List<DataVersion> closed) {
-        return new VersionRecord(latest, earlier, missed, lastServed, served, tables, appended, closed);
+        return new VersionRecord(latest, earlier, missed, lastServed, served, tables, closed);
     }
 
     VersionRecord withTables(List<Publication.Part> history) {
-        return new VersionRecord(latest, earlier, missed, lastServed, publications, history, appended, retired);
+        return new VersionRecord(latest, earlier, missed, lastServed, publications, history, retired);
     }
 
     VersionRecord remembering(Publication publication) {

@@ -91,8 +91,8 @@ final class VersionRecorder {
     }
 
     /** Serves a new publication, once it is on the disks. */
-    void commit(Publication next, AppendedFiles appended) throws IOException {
-        serve(next, Duration.ZERO, record -> files.publish(record.withAppended(appended.hashes())));
+    void commit(Publication next) throws IOException {
+        serve(next, Duration.ZERO, files::publish);
     }
 
     private interface Write {

@@ -26,7 +26,6 @@ import org.larkspur.protocol.codec.NumberedVersion;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Publication;
-import org.larkspur.site.store.RepeatedRows;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -200,18 +199,25 @@ class StoreMigrationTest {
         assertServesBothVersions();
     }
 
+    /** A folder of rows like those of the last version. */
+    private Path loans(String folder, long firstKey, int rows) throws IOException {
+        Path file = Files.createDirectory(root.resolve(folder)).resolve("loans.csv");
+        StringBuilder text = new StringBuilder("key,b,a\n");
+        for (int row = 0; row < rows; row++) {
+            text.append(firstKey + row).append(',').append(row % 3).append(",2.5\n");
+        }
+        return Files.writeString(file, text).getParent();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 4})
     void theSameRowsKeepAMigratedVersionsNameEvenAfterAnAppend(int format) throws IOException {
         unpack(format);
-        Path same = Files.createDirectory(root.resolve("same"));
-        Path more = Files.createDirectory(root.resolve("more"));
-        List<String> homes =
-                Files.readAllLines(Files.copy(root.resolve("source/homes.csv"), same.resolve("homes.csv")));
-        Files.write(more.resolve("homes.csv"), homes.subList(0, 61));
+        Path same = loans("same", 9_000_000_000_000_000_200L, 200);
+        Files.copy(root.resolve("source/homes.csv"), same.resolve("homes.csv"));
         try (SiteStore store = open()) {
             assertThat(store.publish(same)).isEqualTo(versions().getLast());
-            assertThat(store.append(more, RepeatedRows.ALLOW).version()).isNotIn(versions());
+            assertThat(store.append(loans("more", 0, 60)).version()).isNotIn(versions());
             assertThat(store.publishAndReport(same, DroppedRows.ALLOW).version())
                     .isEqualTo(versions().getLast());
         }
@@ -291,11 +297,9 @@ class StoreMigrationTest {
         for (Path file : files("marks/.*")) {
             old.put(file, Files.readAllBytes(file));
         }
-        Path more = Files.createDirectory(root.resolve("more"));
-        Files.copy(root.resolve("source/homes.csv"), more.resolve("homes.csv"));
         DataVersion appended;
         try (SiteStore store = open()) {
-            appended = store.append(more, RepeatedRows.ALLOW).version();
+            appended = store.append(loans("more", 0, 60)).version();
         }
         delete("marks/.*");
         for (Map.Entry<Path, byte[]> file : old.entrySet()) {

@@ -64,7 +64,8 @@ final class GuardedSite implements AutoCloseable {
                         () -> threshold,
                         Duration.ZERO,
                         List.of(),
-                        () -> true),
+                        () -> true,
+                        true),
                 export(rows));
         this.evaluator = new Evaluator(2, 1 << 26, root.resolve("spill"));
     }

@@ -11,9 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.concurrent.FutureTask;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,13 +22,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.SchemaFile;
 import org.larkspur.protocol.disk.FileStamp;
-import org.larkspur.testing.KnownIssue;
 
 class AppendTest {
     private Disks disks;
@@ -198,100 +194,23 @@ class AppendTest {
         }
     }
 
-    @Test
-    void rowsWithoutKeysGoToTheEndAndAreRefusedIfTheyOnceCameTogether() throws IOException {
-        try (SiteStore store = open(csv("a,b", 0, 100, "1,%d"))) {
-            Path likeTheLast = csv("a,b", 40, 100, "1,%d");
-            store.append(likeTheLast, RepeatedRows.ALLOW);
-            store.append(csv("b,a", 0, 70, "%d,2"));
-
-            assertRefused(store, likeTheLast, "loans.csv: these very rows were added to 'loans' before");
-            double[] cells = store.current().tables().get(Disks.LOANS).block(0).toArray(ValueLayout.JAVA_DOUBLE);
-            assertThat(cells).hasSize(2 * 230).endsWith(2, 69).containsSequence(1, 99, 1, 40);
-            assertRefused(store, csv("key,a,b", 0, 60, "%d,1,1"), "it has a column 'key', unlike");
-            assertRefused(store, csv("a,b", 0, 40, "3,%d"), "TOO_FEW_ROWS");
-        }
-    }
-
-    /** The dataset has the rows 0 to 1,000, of which the last 200 were appended. */
+    /** The dataset has the rows 0 to 1,000. */
     @ParameterizedTest
-    @CsvSource({"0, 1200", "800, 1300", "805, 1005"})
-    void aCumulativeOrCorrectedExportWithoutKeysIsAddedOnlyOnTheOwnersWord(int from, int to) throws IOException {
-        try (SiteStore store = open(csv("a,b", 0, 800, "1,%d"))) {
-            store.append(csv("a,b", 800, 1000, "1,%d"));
-            Path export = csv("a,b", from, to, "1,%d");
-
-            assertRefused(store, export, "loans.csv: 'loans' has many of these rows already");
-            assertThatThrownBy(() -> store.append(export, RepeatedRows.SKIP)).hasMessageContaining("many of these");
-            store.append(export, RepeatedRows.ALLOW);
-            assertThat(store.current().tables().get(Disks.LOANS).rows()).isEqualTo(1000 + to - from);
-        }
-    }
-
-    @Test
-    void soIsOneOfABookInWhichManyRowsHaveATwin() throws IOException {
-        IntFunction<String> book = rows ->
-                new Random(1).ints(rows, 0, 2000).mapToObj("1,%d"::formatted).collect(Collectors.joining("\n"));
-        try (SiteStore store = open(csv("a,b", 0, 1, book.apply(2000)))) {
-            assertRefused(store, csv("a,b", 0, 1, book.apply(2200)), "many of these rows already");
-        }
-    }
-
-    @Test
-    @KnownIssue(value = "I40: an overlap of under a quarter is not seen without keys", symptom = "to raise a throwable")
-    void soIsOneThatRepeatsATenthOfTheRows() throws IOException {
+    @CsvSource({"0, 1200", "900, 1900", "999, 1100", "1000, 1100"})
+    void nothingIsAppendedWithoutKeys(int from, int to) throws IOException {
         try (SiteStore store = open(csv("a,b", 0, 1000, "1,%d"))) {
-            assertRefused(store, csv("a,b", 900, 1900, "1,%d"), "many of these rows already");
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {2, 500, 5000})
-    void rowsWithoutKeysThatAreEqualByChanceAreAdded(int values) throws IOException {
-        Random random = new Random(values);
-        IntFunction<String> month =
-                rows -> random.ints(rows, 0, values).mapToObj("1,%d"::formatted).collect(Collectors.joining("\n"));
-        try (SiteStore store = open(csv("a,b", 0, 1, month.apply(300)))) {
-            for (int rows : List.of(200, 2000, 300)) {
-                assertThat(store.append(csv("a,b", 0, 1, month.apply(rows))).summary())
-                        .startsWith("Appended to: loans");
-            }
-        }
-    }
-
-    /** Two months without a default have the very same labels. */
-    @Test
-    void rowsWithoutKeysThatEqualAnEarlierMonthsAreAddedOnlyOnTheOwnersWord() throws IOException {
-        try (SiteStore store = open(withLabels(csv("a,b", 0, 100, "1,%d"), 100))) {
-            store.append(withLabels(csv("a,b", 100, 160, "1,%d"), 60));
-            Path february = withLabels(csv("a,b", 160, 220, "1,%d"), 60);
-            assertRefused(store, february, RepeatedRows.FLAG);
-            store.append(february, RepeatedRows.ALLOW);
-            assertThat(store.current().tables().values())
-                    .extracting(Table::rows)
-                    .containsExactly(220L, 220L);
-            assertRefused(store, february, "If you are repeating that append, it has succeeded");
+            assertRefused(store, csv("a,b", from, to, "1,%d"), "loans.csv: 'loans' has no column 'key'");
+            assertRefused(store, csv("key,a,b", from, to, "%d,1,1"), "publish the whole dataset");
         }
     }
 
     @Test
-    void aRepeatedAppendAddsNothingToADatasetThatIsAMonthBehindAnother() throws IOException {
-        try (SiteStore store = open(withLabels(csv("a,b", 0, 160, "1,%d"), 100))) {
-            Path month = withLabels(csv("a,b", 160, 220, "1,%d"), 60);
+    void aFolderWithOneRepeatedFileIsAppendedWithoutIt() throws IOException {
+        try (SiteStore store = open(withLabels(csv("key,a", 0, 100, "%d,1"), 0, 100))) {
+            Path month = csv("key,a", 100, 160, "%d,1");
             store.append(month);
-            assertRefused(store, month, "If you are repeating that append, it has succeeded");
-        }
-    }
-
-    @Test
-    void aFolderWithOneRepeatedFileIsAppendedWithoutItOnTheOwnersWord() throws IOException {
-        try (SiteStore store = open(withLabels(csv("a,b", 0, 100, "1,%d"), 100))) {
-            Path month = csv("a,b", 100, 160, "1,%d");
-            store.append(month);
-            assertRefused(store, withLabels(month, 60), "not even the new rows of 'labels'");
             for (int run = 0; run < 2; run++) {
-                assertThat(store.append(month, RepeatedRows.SKIP).summary())
-                        .contains("added before: loans (160 rows before, 160 now), 60 rows read");
+                store.append(withLabels(month, 100, 160));
                 assertThat(store.current().tables().values())
                         .extracting(Table::rows)
                         .containsExactly(160L, 160L);
@@ -333,18 +252,6 @@ class AppendTest {
         }
     }
 
-    @Test
-    void aRepeatedAppendIsKnownAfterAnErasureHasMovedItsRows() throws IOException {
-        Path first = csv("a,b", 0, 100, "1,%d");
-        try (SiteStore store = open(first)) {
-            store.append(csv("a,b", 100, 160, "1,%d"));
-            store.publishAndReport(csv("a,b", 1, 220, "1,%d"), DroppedRows.ALLOW);
-        }
-        try (SiteStore store = open(first)) {
-            assertRefused(store, csv("b,a", 100, 160, "%d,1"), "these very rows were added to 'loans' before");
-        }
-    }
-
     /** The first publisher's listener holds the store, as an earlier import would, while the second's file is written again. */
     @Test
     void aFileThatIsWrittenAgainAfterTheCommandCameIsNotTakenForAWholeOne() throws Exception {
@@ -372,8 +279,10 @@ class AppendTest {
         }
     }
 
-    private static Path withLabels(Path folder, int rows) throws IOException {
-        Files.writeString(folder.resolve("labels.csv"), "bad\n" + "0\n".repeat(rows));
+    private Path withLabels(Path folder, int from, int to) throws IOException {
+        Files.writeString(
+                folder.resolve("labels.csv"),
+                Files.readString(csv("key,bad", from, to, "%d,0").resolve("loans.csv")));
         return folder;
     }
 

@@ -90,7 +90,8 @@ class BatchRuleTest {
                 () -> threshold,
                 Duration.ZERO,
                 List.of(),
-                () -> needsApprovals);
+                () -> needsApprovals,
+                true);
         return SiteStore.open(settings, Map.of(Disks.LOANS, table("x", 20, 0, 300)));
     }
 

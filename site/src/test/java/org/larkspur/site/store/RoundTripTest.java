@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -52,7 +51,7 @@ class RoundTripTest {
             try {
                 List<Double> cells =
                         seed % 23 == 1 + List.of(ExportWriter.values()).indexOf(writer)
-                                ? appended(writer, loans)
+                                ? appended(writer, new Loans(loans.rows(), true, loans.cents()))
                                 : imported(writer, loans, seed % 8 == 7 ? 11 : 1, folder -> cellsIn(folder, loans));
                 if (!cells.equals(loans.rows().stream()
                         .flatMap(loan -> loan.cells().stream())
@@ -115,8 +114,7 @@ class RoundTripTest {
             return reading.of(folder);
         } catch (ImportException e) {
             refused.add(seed);
-            Map<String, String> answers = new HashMap<>(writer.settings());
-            answers.put("rows", "" + loans.rows().size());
+            Map<String, String> answers = writer.settings();
             String named = answers.keySet().stream()
                     .filter(name -> e.getMessage().contains("set \"" + name))
                     .findAny()

@@ -164,7 +164,8 @@ class VersionRuleTest {
                 open.threshold(),
                 Duration.ZERO,
                 List.of(),
-                () -> true);
+                () -> true,
+                true);
     }
 
     private static void publish(SiteStore store, RowSource loans) throws IOException {
