@@ -125,7 +125,7 @@ public final class StrayFiles {
 
     private static ImportException passedOver(Path file) {
         return new ImportException(
-                        "it would be passed over. A dataset is <dataset>.parquet, delimited text in <dataset>.csv, .tsv or .txt (and .gz), or a folder <dataset> of such parts, named like part-1.csv. Beside it may be <dataset>.schema.json, .rare.json and .format.json. Rename or convert it, or move it away")
+                        "it would be passed over. A dataset is <dataset>.parquet, delimited text in <dataset>.csv, .tsv or .txt (and .gz), or a folder <dataset> of such parts, named like part-1.csv. Beside it may be <dataset>.schema.json, .rare.json, .format.json and .rows. Rename or convert it, or move it away")
                 .in(file);
     }
 
