@@ -18,6 +18,7 @@ import org.larkspur.algebra.id.SiteId;
  * @param grace how long all versions stay after a start, so that the jobs that had pinned them can pin them again
  * @param logFolders those of the boundary log, where the number of the last publication is noted too
  * @param needsApprovals whether the policy, as it stands, admits only some scripts
+ * @param trial whether it takes an export without a control total
  * @param isLinked whether the policy, as it stands, names a dataset under {@code links}
  */
 public record StoreSettings(
@@ -30,8 +31,9 @@ public record StoreSettings(
         Duration grace,
         List<Path> logFolders,
         BooleanSupplier needsApprovals,
+        boolean trial,
         Predicate<DatasetName> isLinked) {
-    /** For a store that has no boundary log beside it, and admits any script. */
+    /** For a store that links nothing. */
     public StoreSettings(
             SiteId site,
             Path folder,
@@ -39,7 +41,10 @@ public record StoreSettings(
             Secret keyDigestSecret,
             Secret siteSecret,
             IntSupplier threshold,
-            Duration grace) {
+            Duration grace,
+            List<Path> logFolders,
+            BooleanSupplier needsApprovals,
+            boolean trial) {
         this(
                 site,
                 folder,
@@ -48,8 +53,21 @@ public record StoreSettings(
                 siteSecret,
                 threshold,
                 grace,
-                List.of(),
-                () -> false,
+                logFolders,
+                needsApprovals,
+                trial,
                 _ -> false);
+    }
+
+    /** For a trial's store that has no boundary log beside it, and admits any script. */
+    public StoreSettings(
+            SiteId site,
+            Path folder,
+            Path archiveFolder,
+            Secret keyDigestSecret,
+            Secret siteSecret,
+            IntSupplier threshold,
+            Duration grace) {
+        this(site, folder, archiveFolder, keyDigestSecret, siteSecret, threshold, grace, List.of(), () -> false, true);
     }
 }

@@ -31,7 +31,9 @@ class LenderCountTest {
                 Map.of(),
                 Map.of(),
                 least,
-                0);
+                0,
+                Map.of(),
+                Map.of());
         assertThat(new LenderCount(included, leftOut).satisfies(policy)).isEqualTo(enough);
     }
 }
