@@ -116,15 +116,24 @@ public record DataFile(String site, String dataset, Path path) {
                     .flatMap(file -> schemas.get(file).skip().stream())
                     .distinct()
                     .toList();
+            String borrower = files.stream()
+                    .map(file -> schemas.get(file).borrower())
+                    .filter(name -> !name.isEmpty())
+                    .findFirst()
+                    .orElse("");
             Map<Path, Format> given = files.stream()
                     .collect(Collectors.toMap(
                             DataFile::path, file -> schemas.get(file).format()));
             Map<Path, SchemaFile> drafts = SchemaDraft.of(
-                    files.stream().map(DataFile::path).toList(), skip, given::get, SitePolicy.LEAST_THRESHOLD);
+                    files.stream().map(DataFile::path).toList(),
+                    skip,
+                    borrower,
+                    given::get,
+                    SitePolicy.LEAST_THRESHOLD);
             schemas.replaceAll(
                     (file, own) -> own.withFormat(drafts.get(file.path).format()));
             SchemaFile draft = drafts.get(files.getFirst().path);
-            if (!skip.isEmpty() || isNeeded(draft, schemas)) {
+            if (!skip.isEmpty() || !draft.borrower().isEmpty() || isNeeded(draft, schemas)) {
                 schemas.replaceAll((file, _) -> drafts.get(file.path));
                 owner.printf(
                         "Drafted a schema for %1$s. If it is wrong, put a %1$s.schema.json beside the files.%n%2$s%n",

@@ -53,11 +53,18 @@ public final class SchemaDraft {
      */
     public static Map<Path, SchemaFile> of(
             List<Path> files, List<String> skip, Function<Path, Format> given, int threshold) throws IOException {
-        return new SchemaDraft(threshold).draft(files, skip, given);
+        return of(files, skip, "", given, threshold);
     }
 
-    private Map<Path, SchemaFile> draft(List<Path> files, List<String> skip, Function<Path, Format> given)
+    /** @param borrower the column of borrowers, or empty to take one that is named {@code borrower} if there is any */
+    public static Map<Path, SchemaFile> of(
+            List<Path> files, List<String> skip, String borrower, Function<Path, Format> given, int threshold)
             throws IOException {
+        return new SchemaDraft(threshold).draft(files, skip, borrower, given);
+    }
+
+    private Map<Path, SchemaFile> draft(
+            List<Path> files, List<String> skip, String stated, Function<Path, Format> given) throws IOException {
         open(files, given, Set.of());
         if (readers.values().stream().map(FormatReader::hasKeys).distinct().count() > 1) {
             // One site's KEY is the key if another's is spelt so, whichever comes first.
@@ -65,9 +72,10 @@ public final class SchemaDraft {
         }
         String borrower = readers.values().stream()
                 .flatMap(reader -> reader.columns().stream())
-                .filter(name -> name.equalsIgnoreCase(BorrowerColumns.USUAL_NAME) && !skip.contains(name))
+                .filter(name -> name.equalsIgnoreCase(stated.isEmpty() ? BorrowerColumns.USUAL_NAME : stated)
+                        && !skip.contains(name))
                 .findFirst()
-                .orElse("");
+                .orElse(stated);
         List<String> unread = Stream.concat(skip.stream(), Stream.of(borrower).filter(name -> !name.isEmpty()))
                 .toList();
         for (Path file : files) {

@@ -39,7 +39,11 @@ public final class SchemaCommand extends Subcommand {
                     folder + " already has a schema of " + dataset + ", or its rare values; move it away first");
         }
         SchemaFile draft = SchemaDraft.of(
-                        List.of(file), own.skip(), _ -> own.format(), Math.max(threshold, SitePolicy.LEAST_THRESHOLD))
+                        List.of(file),
+                        own.skip(),
+                        own.borrower(),
+                        _ -> own.format(),
+                        Math.max(threshold, SitePolicy.LEAST_THRESHOLD))
                 .get(file);
         List<Path> written = draft.saveIn(folder, dataset);
 

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.jobs.AttemptReport;
 import org.larkspur.coordinator.jobs.JobError;
@@ -61,10 +62,12 @@ record JobView(
         report.outputs().forEach(output -> estimatedError.put(output.name(), output.estimatedError()));
         List<String> named =
                 request.submission().sites().stream().map(SiteId::name).toList();
+        Map<String, String> versions = new LinkedHashMap<>(report.versions());
+        versions.replaceAll((_, name) -> new DataVersion(name).whole().name());
         return new JobView(
                 Summary.of(status.job()),
                 status.waitingFor().orElse(null),
-                report.versions(),
+                versions,
                 List.copyOf(estimatedError.keySet()),
                 estimatedError,
                 report.printed(),

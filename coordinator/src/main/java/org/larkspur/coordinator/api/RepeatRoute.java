@@ -8,6 +8,7 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.Repeat;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.federation.SiteHealth;
 import org.larkspur.coordinator.jobs.JobRequest;
@@ -49,7 +50,7 @@ record RepeatRoute(Jobs jobs, Sites sites) {
             String own = pinned.get(site.site().name());
             if (own != null
                     && site.version()
-                            .filter(current -> current.name().equals(own))
+                            .filter(current -> current.equals(new DataVersion(own).whole()))
                             .isEmpty()) {
                 throw Repeat.impossible("it was cancelled, and " + site.site() + " no longer announces that version");
             }
