@@ -24,6 +24,11 @@ final class Tap implements AutoCloseable {
 
     private final SSLServerSocket port;
 
+    /** Of each call, in both directions together. */
+    private int passing = Integer.MAX_VALUE;
+
+    private boolean hasCut;
+
     /** @param asHost what it shows the caller, as {@code asCaller} is what it shows the host */
     Tap(Credentials asHost, Credentials asCaller, InetSocketAddress host) throws IOException {
         port = (SSLServerSocket)
@@ -36,6 +41,21 @@ final class Tap implements AutoCloseable {
         try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             return (InetSocketAddress) free.getLocalSocketAddress();
         }
+    }
+
+    /** Cuts the next call that has more messages, and then takes none until this is called again. */
+    synchronized void cutAfter(int messages) {
+        passing = messages;
+        hasCut = false;
+    }
+
+    synchronized boolean hasCut() {
+        return hasCut;
+    }
+
+    private synchronized boolean passes(AtomicInteger ofCall) {
+        hasCut |= ofCall.getAndIncrement() >= passing;
+        return !hasCut;
     }
 
     InetSocketAddress address() {
@@ -51,22 +71,30 @@ final class Tap implements AutoCloseable {
         try {
             while (true) {
                 Socket near = port.accept();
-                Socket far = asCaller.sslContext().getSocketFactory().createSocket(host.getAddress(), host.getPort());
-                Thread.ofPlatform().daemon().start(() -> copy(near, far, toHost));
-                Thread.ofPlatform().daemon().start(() -> copy(far, near, toCaller));
+                try {
+                    Socket far =
+                            asCaller.sslContext().getSocketFactory().createSocket(host.getAddress(), host.getPort());
+                    AtomicInteger messages = new AtomicInteger();
+                    Thread.ofPlatform().daemon().start(() -> copy(near, far, toHost, messages));
+                    Thread.ofPlatform().daemon().start(() -> copy(far, near, toCaller, messages));
+                } catch (IOException hostIsDown) {
+                    PeerConnector.closeQuietly(near);
+                }
             }
         } catch (IOException closed) {
             PeerConnector.closeQuietly(port);
         }
     }
 
-    private void copy(Socket from, Socket to, ByteArrayOutputStream seen) {
+    private void copy(Socket from, Socket to, ByteArrayOutputStream seen, AtomicInteger messages) {
         try (DataOutputStream out = new DataOutputStream(new BufferedOutputStream(to.getOutputStream()))) {
             DataInputStream in = new DataInputStream(from.getInputStream());
             while (true) {
                 byte[] message = new byte[in.readInt()];
                 in.readFully(message);
-                if (!silent) {
+                if (!passes(messages)) {
+                    throw new IOException("cut");
+                } else if (!silent) {
                     seen.writeBytes(message);
                     out.writeInt(message.length);
                     out.write(message);

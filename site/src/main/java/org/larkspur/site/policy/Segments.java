@@ -150,8 +150,12 @@ final class Segments {
         return stored(RecipeColumn.of(recipe, 0)).flatMap(this::cutsOf).orElse(List.of());
     }
 
+    /** The last column of a linked dataset, {@code found}, needs no declaring. */
     private Optional<List<Double>> cutsOf(StoredColumn column) {
-        return policy.cutsOf(column.dataset(), declarationOf(column).name());
+        Holding holding = holdings.get(column.dataset());
+        return holding.isLinked() && column.index() == holding.schema().size() - 1
+                ? Optional.of(List.of())
+                : policy.cutsOf(column.dataset(), declarationOf(column).name());
     }
 
     private Column declarationOf(StoredColumn column) {

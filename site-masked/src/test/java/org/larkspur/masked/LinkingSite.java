@@ -1,0 +1,109 @@
+package org.larkspur.masked;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.ingest.Borrower;
+import org.larkspur.ingest.BorrowerColumns;
+import org.larkspur.ingest.RowSource;
+import org.larkspur.protocol.identity.Credentials;
+import org.larkspur.protocol.link.Scheduler;
+import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.executor.Evaluator;
+import org.larkspur.site.gateway.MaskedExchange;
+import org.larkspur.site.policy.PolicyFile;
+import org.larkspur.site.store.Secret;
+import org.larkspur.site.store.SiteStore;
+import org.larkspur.site.store.StoreSettings;
+
+/** A real site short of its gateway, with one dataset of people who are known by their numbers. It can be stopped and started again. */
+final class LinkingSite implements AutoCloseable {
+    final SiteId id;
+    SiteStore store;
+
+    private final Path root;
+    private final Credentials credentials;
+    private final Map<SiteId, InetSocketAddress> partners;
+    private final DatasetName dataset;
+    private final int[] first;
+    private Evaluator evaluator;
+    private BoundaryLog log;
+    private MaskedExchange joins;
+
+    /** @param terms the policy's settings for linking */
+    LinkingSite(
+            Path parent,
+            Credentials credentials,
+            Map<SiteId, InetSocketAddress> partners,
+            DatasetName dataset,
+            int[] people,
+            String terms)
+            throws IOException {
+        this.id = new SiteId(credentials.identity().name());
+        this.root = Files.createDirectories(parent.resolve(id.name()));
+        this.credentials = credentials;
+        this.partners = partners;
+        this.dataset = dataset;
+        this.first = people;
+        adopt(terms);
+        start();
+    }
+
+    void adopt(String terms) throws IOException {
+        Path draft = Files.writeString(root.resolve("draft.json"), """
+                {"threshold": 50, "analysts": ["*"], "datasets": ["*"], "scripts": ["*"], "masked_joins_with": [], %s}
+                """.formatted(terms));
+        Files.move(draft, root.resolve("policy.json"), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    void start() throws IOException {
+        Secret secret = new Secret(Files.writeString(root.resolve("secret"), "known only to " + root));
+        store = SiteStore.open(
+                new StoreSettings(
+                        id, root.resolve("state"), root.resolve("marks"), secret, secret, () -> 50, Duration.ZERO),
+                Map.of(dataset, rowsOf(first)));
+        log = BoundaryLog.open(id, logFolder(), root.resolve("log-copy"));
+        evaluator = new Evaluator(1, 1 << 24, root.resolve("spill"));
+        PolicyFile policy = new PolicyFile(root.resolve("policy.json"));
+        joins = new MaskedJoins(
+                new MaskedExchange.Site(credentials, partners, root.resolve("marks"), store, evaluator, policy, log, 2),
+                Scheduler.system());
+    }
+
+    void publish(int[] people) throws IOException {
+        store.publish(Map.of(dataset, rowsOf(people)));
+    }
+
+    Path logFolder() {
+        return root.resolve("log");
+    }
+
+    /** Its one column has the person's number. */
+    private static RowSource rowsOf(int[] people) {
+        return RowSource.of(BorrowerColumns.after(Schema.numeric(List.of("x"))), sink -> {
+            double[] row = new double[1 + BorrowerColumns.COUNT];
+            for (int key = 0; key < people.length; key++) {
+                row[0] = people[key];
+                Borrower.ofKey(people[key]).writeTo(row, 1);
+                row[row.length - 1] = people[key];
+                sink.accept(key, row, 0);
+            }
+        });
+    }
+
+    @Override
+    public void close() throws IOException {
+        joins.close();
+        log.close();
+        evaluator.close();
+        store.close();
+    }
+}

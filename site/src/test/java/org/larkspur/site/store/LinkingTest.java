@@ -1,0 +1,287 @@
+package org.larkspur.site.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.larkspur.site.store.Borrowers.BUREAU;
+import static org.larkspur.site.store.Borrowers.link;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.Checksum;
+import org.larkspur.algebra.catalog.Alignment;
+import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.ingest.BorrowerColumns;
+import org.larkspur.ingest.RowSource;
+
+class LinkingTest {
+    private static final int[] NORTH = new Random(1).ints(2500, 0, 6000).toArray();
+    private static final int[] SOUTH = new Random(2).ints(700, 0, 6000).toArray();
+    private static final int[] WEST = new Random(3).ints(1300, 0, 6000).toArray();
+    private static final IntPredicate KNOWN = person -> person % 7 > 0;
+
+    @TempDir
+    Path root;
+
+    @Test
+    void aLinkedDatasetIsALeftJoinOfTheLendersThatAJobNames() throws IOException {
+        try (SiteStore store = linked()) {
+            Snapshot all = store.current();
+            assertThat(all.tables()).containsOnlyKeys(BUREAU);
+            assertThat(all.tables().get(BUREAU).holding().schema().names()).containsExactly("x", "found");
+            assertThat(cellsOf(all)).containsExactly(leftJoin(KNOWN, NORTH, SOUTH, WEST));
+
+            DataVersion some = all.versionAmong(Set.of(new SiteId("west"), new SiteId("north"), new SiteId("other")));
+            try (Pin pin = store.pin(some).orElseThrow()) {
+                Table table = pin.snapshot().tables().get(BUREAU);
+                assertThat(pin.snapshot().version()).isEqualTo(some).isNotEqualTo(all.version());
+                assertThat(cellsOf(pin.snapshot())).containsExactly(leftJoin(KNOWN, NORTH, WEST));
+                assertThat(table.holding().links())
+                        .extracting(Alignment::firstRow)
+                        .containsExactly(0L, 2500L);
+                assertThat(table.statistics(0).nonFinite())
+                        .isEqualTo(IntStream.concat(IntStream.of(NORTH), IntStream.of(WEST))
+                                .filter(KNOWN.negate())
+                                .count());
+                assertThat(store.isPinned(all.version())).isTrue();
+            }
+            for (String lenders : List.of("7", "8", "05", "x")) {
+                assertThat(store.pin(all.version().narrowedTo(lenders)))
+                        .as(lenders)
+                        .isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void theRangesOutlastTheStateDisk() throws IOException {
+        DataVersion version;
+        try (SiteStore store = linked()) {
+            version = store.current().version();
+        }
+        OrphanedFiles.delete(new Disks(root).state(), Set.of());
+
+        try (SiteStore store = open()) {
+            assertThat(store.current().version()).isEqualTo(version);
+            assertThat(cellsOf(store.current())).containsExactly(leftJoin(KNOWN, NORTH, SOUTH, WEST));
+        }
+    }
+
+    @Test
+    void thePartnersAppendAndErasureReachEveryRangeAtOnce() throws IOException {
+        IntPredicate added = person -> !KNOWN.test(person);
+        IntPredicate kept = person -> person % 5 > 0;
+        try (SiteStore store = linked()) {
+            store.append(export("more", added));
+            assertThat(cellsOf(store.current())).containsExactly(leftJoin(_ -> true, NORTH, SOUTH, WEST));
+
+            Published erasure = store.publishAndReport(export("fewer", kept), DroppedRows.ALLOW);
+            assertThat(cellsOf(store.current())).containsExactly(leftJoin(kept, NORTH, SOUTH, WEST));
+            assertThat(erasure.summary()).contains("1,600 dropped").doesNotContain("@");
+            assertThat(new Disks(root).files(store.folder().resolve("links"))).hasSize(1);
+        }
+    }
+
+    @Test
+    void oneLendersLinkLeavesTheOthersContentAsItWas() throws IOException {
+        try (SiteStore store = linked()) {
+            List<Alignment.Linked> before =
+                    store.current().tables().get(BUREAU).holding().links();
+            link(store, "south", IntStream.concat(IntStream.of(SOUTH), IntStream.range(6000, 6100)));
+            List<Alignment.Linked> after =
+                    store.current().tables().get(BUREAU).holding().links();
+
+            assertThat(after.get(0).content()).isEqualTo(before.get(0).content());
+            assertThat(after.get(1).content()).isNotEqualTo(before.get(1).content());
+            assertThat(after.get(2).content()).isEqualTo(before.get(2).content());
+        }
+    }
+
+    @Test
+    void aRangeThatWouldSingleOutAFewPeopleIsRefused() throws IOException {
+        try (SiteStore store = linked()) {
+            Snapshot before = store.current();
+
+            assertThatThrownBy(() ->
+                            link(store, "east", IntStream.range(0, 500).map(row -> row < 49 ? 7 * row + 1 : 7 * row)))
+                    .hasMessageContaining("has only 49 people of east");
+            assertThatThrownBy(() -> link(store, "east", IntStream.range(0, 100).map(row -> 1 + row % 2)))
+                    .hasMessageContaining("has only 2 people of east");
+            assertThatThrownBy(() -> link(store, "east", IntStream.concat(IntStream.of(SOUTH), IntStream.of(6001))))
+                    .hasMessageContaining("differs in only 1 people between east and south");
+            // Misses and further loans of the same people hide nobody.
+            IntStream padded = IntStream.range(0, 600).map(row -> row < 98 ? 6007 + 7 * (row / 2) : 7 * row);
+            assertThatThrownBy(() -> link(store, "south", IntStream.concat(IntStream.of(SOUTH), padded)))
+                    .hasMessageContainingAll("bureau@south@people", "49 rows");
+            assertThat(store.current()).isSameAs(before);
+
+            link(store, "east", IntStream.range(0, 500).map(row -> 7 * row));
+            link(store, "twin", IntStream.of(SOUTH));
+        }
+    }
+
+    @Test
+    void soIsThePartnersPublicationThatChangesAFewPeopleOfOneRange() throws IOException {
+        Set<Integer> borrowing = IntStream.concat(
+                        IntStream.of(NORTH), IntStream.concat(IntStream.of(SOUTH), IntStream.of(WEST)))
+                .boxed()
+                .collect(Collectors.toSet());
+        int one = IntStream.of(SOUTH).filter(KNOWN).findFirst().orElseThrow();
+        try (SiteStore store = linked()) {
+            Path without = export("without", KNOWN.and(person -> borrowing.contains(person) && person != one));
+
+            assertThatThrownBy(() -> store.publishAndReport(without, DroppedRows.ALLOW))
+                    .hasMessageContaining("TOO_FEW_ROWS");
+
+            store.publishAndReport(export("strangers", KNOWN.and(borrowing::contains)), DroppedRows.ALLOW);
+            assertThat(cellsOf(store.current())).containsExactly(leftJoin(KNOWN, NORTH, SOUTH, WEST));
+        }
+    }
+
+    @Test
+    void aPersonsRowsAreCountedOverAllTheRangesOfAJob() throws IOException {
+        try (SiteStore store = open()) {
+            link(store, "north", IntStream.concat(IntStream.range(0, 100), IntStream.of(1)));
+            link(store, "south", IntStream.concat(IntStream.range(100, 200), IntStream.of(1)));
+
+            assertThat(store.current().withEachLender())
+                    .extracting(rows -> rows.rowsPerPerson(List.of(BUREAU)))
+                    .containsExactly(4, 2, 1);
+            assertThatThrownBy(() ->
+                            link(store, "west", IntStream.range(200, 500).map(row -> row < 326 ? 1 : row)))
+                    .hasMessageContaining("one borrower has 129 rows");
+        }
+    }
+
+    /** Whole numbers are stored by columns, and random ones by rows. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noWayOfReadingALendersTableGivesItsBorrowers(boolean compresses) throws IOException {
+        int cols = 40;
+        int width = cols + BorrowerColumns.COUNT;
+        double[] cells = new Random(4)
+                .doubles(1500 * width)
+                .map(cell -> compresses ? Math.rint(9 * cell) : cell)
+                .toArray();
+        IntStream.range(0, 1500)
+                .forEach(row -> Arrays.fill(cells, row * width + cols, (row + 1) * width, 1e9 + row * 4096));
+        Schema visible = Schema.numeric(
+                IntStream.range(0, cols).mapToObj(col -> "c" + col).toList());
+        RowSource rows = RowSource.of(BorrowerColumns.after(visible), sink -> {
+            for (int row = 0; row < 1500; row++) {
+                sink.accept(row, cells, row * width);
+            }
+        });
+        try (SiteStore store = new Disks(root).open(rows);
+                BlockBuffer buffer = new BlockBuffer()) {
+            StoredTable table = (StoredTable) store.current().tables().get(Disks.LOANS);
+            assertThat(table.holding().schema()).isEqualTo(visible);
+            assertThat(table.block(1).toArray(ValueLayout.JAVA_DOUBLE))
+                    .containsExactly(IntStream.range(1024 * width, cells.length)
+                            .filter(at -> at % width < cols)
+                            .mapToDouble(at -> cells[at])
+                            .toArray());
+            assertThat(table.checksum(1))
+                    .isEqualTo(Checksum.of(table.read(1, buffer).asByteBuffer()));
+
+            BlockReader reader = table.open(0, ColumnSets.of(3), buffer);
+            reader.rows(ColumnSets.of(3), 100, 50, MemorySegment.NULL);
+            MemorySegment tile = reader.rows(ColumnSets.of(39), 100, 50, MemorySegment.NULL);
+            assertThat(tile.getAtIndex(ValueLayout.JAVA_DOUBLE, 7 * cols + 3)).isEqualTo(cells[107 * width + 3]);
+            assertThat(tile.getAtIndex(ValueLayout.JAVA_DOUBLE, 7 * cols + 39)).isEqualTo(cells[107 * width + 39]);
+        }
+    }
+
+    @Test
+    void withoutAColumnOfBorrowersTheKeysAreLinked() throws IOException {
+        RowSource keyed = RowSource.of(Schema.numeric(List.of("x")), sink -> {
+            for (int person : IntStream.range(0, 6000).filter(KNOWN).toArray()) {
+                sink.accept(person, new double[] {valueOf(person)}, 0);
+            }
+        });
+        try (SiteStore store = SiteStore.open(new Disks(root).settings(Duration.ZERO), Map.of(BUREAU, keyed))) {
+            link(store, "north", IntStream.of(NORTH));
+
+            assertThat(cellsOf(store.current())).containsExactly(leftJoin(KNOWN, NORTH));
+        }
+    }
+
+    private SiteStore linked() throws IOException {
+        SiteStore store = open();
+        link(store, "west", IntStream.of(WEST));
+        link(store, "north", IntStream.of(NORTH));
+        link(store, "south", IntStream.of(SOUTH));
+        return store;
+    }
+
+    private SiteStore open() throws IOException {
+        StoreSettings plain = new Disks(root).settings(Duration.ZERO);
+        return SiteStore.open(
+                new StoreSettings(
+                        plain.site(),
+                        plain.folder(),
+                        plain.archiveFolder(),
+                        plain.keyDigestSecret(),
+                        plain.siteSecret(),
+                        plain.threshold(),
+                        plain.grace(),
+                        List.of(),
+                        () -> false,
+                        true,
+                        BUREAU::equals),
+                export("first", KNOWN));
+    }
+
+    private Path export(String name, IntPredicate people) throws IOException {
+        Path folder = Files.createDirectories(root.resolve(name));
+        Files.writeString(folder.resolve("bureau.schema.json"), "{\"borrower\": \"id\"}");
+        Files.writeString(
+                folder.resolve("bureau.csv"),
+                IntStream.range(0, 8000)
+                        .filter(people)
+                        .mapToObj(person -> person + "," + valueOf(person) + "\n")
+                        .collect(Collectors.joining("", "id,x\n", "")));
+        return folder;
+    }
+
+    private static double valueOf(int person) {
+        return person * 37 % 1009 + 0.5;
+    }
+
+    private static double[] leftJoin(IntPredicate known, int[]... lenders) {
+        return Arrays.stream(lenders)
+                .flatMapToInt(IntStream::of)
+                .boxed()
+                .flatMapToDouble(
+                        person -> known.test(person) ? DoubleStream.of(valueOf(person), 1) : DoubleStream.of(-1, 0))
+                .toArray();
+    }
+
+    /** With -1 for a missing cell. */
+    private static double[] cellsOf(Snapshot snapshot) {
+        Table table = snapshot.tables().get(BUREAU);
+        return IntStream.range(0, table.blocks())
+                .boxed()
+                .flatMapToDouble(block -> DoubleStream.of(table.block(block).toArray(ValueLayout.JAVA_DOUBLE)))
+                .map(cell -> Double.isNaN(cell) ? -1 : cell)
+                .toArray();
+    }
+}
