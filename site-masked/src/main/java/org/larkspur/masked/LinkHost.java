@@ -22,6 +22,7 @@ import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Linking;
 import org.larkspur.site.store.OrphanedFiles;
+import org.larkspur.site.store.People;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.RowFile;
 import org.larkspur.site.store.Snapshot;
@@ -151,10 +152,10 @@ final class LinkHost implements AutoCloseable {
             LinkWire.Choice choice,
             boolean isPrivate)
             throws IOException {
-        Linking.Lent lent;
+        People.Lent lent;
         RowFile list;
         try (Pin pin = site.store().pinCurrent()) {
-            lent = new Linking.Lent(
+            lent = new People.Lent(
                     lender.peer(),
                     policy.follows().get(dataset),
                     version,

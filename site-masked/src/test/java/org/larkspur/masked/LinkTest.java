@@ -35,7 +35,7 @@ import org.larkspur.site.boundary.AuditFindings;
 import org.larkspur.site.boundary.ReceiptTotals;
 import org.larkspur.site.store.Table;
 
-@Timeout(300)
+@Timeout(120)
 class LinkTest {
     private static final DatasetName LOANS = new DatasetName("loans");
     private static final DatasetName BUREAU = new DatasetName("bureau");

@@ -96,7 +96,7 @@ public enum Refusal implements Answer {
             "Ask the lender's owner to name the partner under \"shares_borrowers_with\" in its policy, or leave the lender out of the job."),
     LINK_PENDING(
             ErrorCode.KEY_MISMATCH,
-            "the partner's dataset is not yet linked with this lender's latest rows",
+            "the partner's dataset and a lender's are not yet linked at their latest versions",
             "The two sites link by themselves once both are up. Try again shortly, or leave the lender out of the job."),
     LINK_REFUSED(
             ErrorCode.KEY_MISMATCH,

@@ -171,7 +171,9 @@ final class Attempts {
             return new Refused<>(Refusal.VERSION_GONE);
         }
         Snapshot snapshot = pin.get().snapshot();
-        Optional<Refusal> objection = objectionTo(analyst, script, datasets, snapshot);
+        Optional<Refusal> objection = objectionTo(analyst, script, datasets, snapshot)
+                .or(() -> Optional.of(Refusal.LINK_PENDING)
+                        .filter(_ -> resumed.isEmpty() && snapshot.links().lacksRangeFor(included, datasets)));
         if (objection.isPresent()) {
             pin.get().close();
             return new Refused<>(objection.get());

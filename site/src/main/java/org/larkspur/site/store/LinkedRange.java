@@ -65,7 +65,7 @@ record LinkedRange(StoreSettings settings, TableDirectory directory, TableImport
      * @param borrowers the lender's, with their positions for keys
      * @return the range and its list
      */
-    List<Part> make(Part source, People.Link link, RowSource borrowers) throws IOException {
+    List<Part> make(Part source, People.Lent lent, RowSource borrowers) throws IOException {
         Schema own = BorrowerColumns.without(directory.table(source.table()).schema());
         if (own.names().contains(FOUND.name())) {
             throw new ImportException(
@@ -76,27 +76,20 @@ record LinkedRange(StoreSettings settings, TableDirectory directory, TableImport
         columns.add(FOUND);
         Schema schema = BorrowerColumns.after(new Schema(columns));
         RowFile people = new RowFile(directory.newDraft().scratch(), LIST.size());
-        Join join = new Join(source, own.size(), link.lender());
+        Join join = new Join(source, own.size(), lent.lender());
         TableId range = write(folder.sorted(RowSource.of(schema, sink -> join.run(borrowers, sink, people))));
         TableId list = write(RowSource.of(LIST, people.rows()::sendTo));
         return List.of(
-                partOf(source, range, link, false, join.mostRows), partOf(source, list, link, true, join.mostRows));
+                partOf(source, range, lent, false, join.mostRows), partOf(source, list, lent, true, join.mostRows));
     }
 
-    private static Part partOf(Part source, TableId table, People.Link link, boolean isList, long mostRows)
+    private static Part partOf(Part source, TableId table, People.Lent lent, boolean isList, long mostRows)
             throws ImportException {
-        return new Part(nameOf(link.dataset(), link.lender(), isList), table, source.schema(), source.currencies())
+        DatasetName dataset = source.dataset();
+        return new Part(nameOf(dataset, lent.lender(), isList), table, source.schema(), source.currencies())
                 .with(new People(
-                        People.rowsPerPerson(mostRows, link.dataset()),
-                        Optional.of(new People.Link(
-                                link.dataset(),
-                                link.lender(),
-                                isList,
-                                link.follows(),
-                                link.version(),
-                                link.keys(),
-                                link.matchedWith(),
-                                link.rowsPerPersonInAll()))));
+                        People.rowsPerPerson(mostRows, dataset),
+                        Optional.of(new People.Link(dataset, lent, isList, false, 1))));
     }
 
     private TableId write(RowSource rows) throws IOException {

@@ -29,7 +29,7 @@ import org.larkspur.site.store.Publication.Part;
  * That name ends in a hexadecimal number, with a bit for each lender in the order of their names.
  */
 public final class LinkedViews {
-    static final LinkedViews NONE = new LinkedViews(null, List.of());
+    static final LinkedViews NONE = new LinkedViews(null, List.of(), List.of());
 
     private static final int MOST_KEPT = 64;
     private static final int HEXADECIMAL = 16;
@@ -55,6 +55,7 @@ public final class LinkedViews {
 
     private final Snapshot unlinked;
     private final List<Range> ranges;
+    private final List<People.Link> stale;
     private final List<SiteId> lenders;
     private final BigInteger all;
 
@@ -63,8 +64,12 @@ public final class LinkedViews {
 
     private final SequencedMap<BigInteger, Snapshot> recent = new LinkedHashMap<>();
 
-    /** @param unlinked the publication's other datasets */
-    LinkedViews(Snapshot unlinked, List<Range> ranges) {
+    /**
+     * @param unlinked the publication's other datasets
+     * @param stale the ranges that wait for a private match
+     */
+    LinkedViews(Snapshot unlinked, List<Range> ranges, List<People.Link> stale) {
+        this.stale = List.copyOf(stale);
         this.unlinked = unlinked;
         this.ranges = List.copyOf(ranges);
         this.lenders = ranges.stream()
@@ -73,6 +78,11 @@ public final class LinkedViews {
                 .sorted()
                 .toList();
         this.all = BigInteger.ONE.shiftLeft(lenders.size()).subtract(BigInteger.ONE);
+    }
+
+    /** Whether a job of these sites would lack the range of one of them. */
+    public boolean lacksRangeFor(Set<SiteId> included, Set<DatasetName> datasets) {
+        return stale.stream().anyMatch(link -> included.contains(link.lender()) && datasets.contains(link.dataset()));
     }
 
     Snapshot whole() {
@@ -164,9 +174,9 @@ public final class LinkedViews {
                 range.link.lender(),
                 0,
                 range.cells.rows(),
-                range.link.follows(),
-                range.link.keys(),
-                range.link.version(),
+                range.link.lent().follows(),
+                range.link.lent().keys(),
+                range.link.lent().version(),
                 Sha256.hex(contents.toString()).substring(0, 32));
     }
 }

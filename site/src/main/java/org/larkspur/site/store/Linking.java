@@ -10,9 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.LinkTerms;
-import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.gate.Rules;
@@ -25,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The store's part in linking. At a lender it reads out the borrowers. At a partner it publishes each lender's {@link LinkedRange}, and
- * makes all the ranges again in the publication that changes their dataset, so that no version has a range of older rows.
+ * makes the ranges again in the publication that changes their dataset, so that no version serves a range of older rows.
  */
 public final class Linking {
     private static final Logger LOG = LoggerFactory.getLogger(Linking.class);
@@ -38,13 +36,6 @@ public final class Linking {
     interface Publish {
         void the(Tables tables) throws IOException;
     }
-
-    /**
-     * What a lender says of its rows.
-     *
-     * @param matchedWith what {@link #peopleOf} gave, if it names only the borrowers that a private match has found. Otherwise empty
-     */
-    public record Lent(SiteId lender, DatasetName follows, DataVersion version, KeyDigest keys, String matchedWith) {}
 
     private final StoreSettings settings;
     private final TableDirectory directory;
@@ -110,28 +101,15 @@ public final class Linking {
      * @param borrowers the lender's, with their positions for keys
      * @throws ImportException if a rule refuses the range, and then the site serves what it did
      */
-    public void link(DatasetName dataset, Lent lent, RowSource borrowers) throws IOException {
+    public void link(DatasetName dataset, People.Lent lent, RowSource borrowers) throws IOException {
         publish.the(() -> {
             Publication served = versions.publications().getLast();
             Part source = served.part(dataset).orElseThrow();
-            People.Link link = new People.Link(
-                    dataset,
-                    lent.lender(),
-                    false,
-                    lent.follows(),
-                    versionOf(lent.version(), lent.matchedWith(), source),
-                    lent.keys(),
-                    lent.matchedWith(),
-                    1);
-            return judged(served, dataset, ranges.make(source, link, borrowers));
+            if (!lent.matchedWith().isEmpty() && !lent.matchedWith().equals(folder.peopleOf(source))) {
+                throw new IOException("the site has published other people during the private match");
+            }
+            return judged(served, dataset, ranges.make(source, lent, borrowers));
         });
-    }
-
-    /** A private match knows nothing of the people who came after it, so its range then counts as that of no version of the lender's. */
-    private DataVersion versionOf(DataVersion lenders, String matchedWith, Part source) throws IOException {
-        return matchedWith.isEmpty() || matchedWith.equals(folder.peopleOf(source))
-                ? lenders.whole()
-                : lenders.whole().narrowedTo("unmatched");
     }
 
     /** The tables of a publication, with their people counted, and with new ranges for those that are linked. */
@@ -180,22 +158,23 @@ public final class Linking {
         return People.rowsPerPerson(most[0], part.dataset());
     }
 
+    /** A private match knows nothing of the people who came after it, so its range must then wait for the next. */
     private List<Part> rangesFor(Part source, Publication served) throws IOException {
-        List<Part> fresh = new ArrayList<>();
-        for (Part old : LinkedRange.allOf(served, source.dataset())) {
-            People.Link was = old.people().link().orElseThrow();
-            People.Link link = new People.Link(
-                    was.dataset(),
-                    was.lender(),
-                    false,
-                    was.follows(),
-                    versionOf(was.version(), was.matchedWith(), source),
-                    was.keys(),
-                    was.matchedWith(),
-                    1);
-            fresh.addAll(ranges.make(source, link, StoredBorrowers.of(directory.table(old.table()), old.dataset())));
+        List<Part> old = LinkedRange.allOf(served, source.dataset());
+        if (old.isEmpty()) {
+            return old;
         }
-        return fresh.isEmpty() ? fresh : judged(served, source.dataset(), fresh);
+        String people = folder.peopleOf(source);
+        List<Part> fresh = new ArrayList<>();
+        for (Part range : old) {
+            People.Lent lent = range.people().link().orElseThrow().lent();
+            fresh.addAll(
+                    lent.matchedWith().isEmpty() || lent.matchedWith().equals(people)
+                            ? ranges.make(
+                                    source, lent, StoredBorrowers.of(directory.table(range.table()), range.dataset()))
+                            : List.of(range.with(range.people().stale())));
+        }
+        return judged(served, source.dataset(), fresh);
     }
 
     /** All the ranges and lists of the dataset, with the fresh ones in the place of those that are served. */

@@ -24,28 +24,37 @@ public record People(int rowsPerPerson, Optional<Link> link) {
     private static final int MOST_ROWS = 128;
 
     /**
+     * What a lender has said of its rows.
+     *
+     * @param follows the lender's dataset
+     * @param matchedWith names the partner's people at the time of a private match. Empty if the lender named every borrower
+     */
+    public record Lent(SiteId lender, DatasetName follows, DataVersion version, KeyDigest keys, String matchedWith) {}
+
+    /**
      * Of the two tables that a partner keeps for one lender: see {@link LinkedRange}.
      *
      * @param isList whether this is the list of the range's people, and not its rows
-     * @param follows the lender's dataset
-     * @param version the lender's
-     * @param keys those of the lender's rows
-     * @param matchedWith names the partner's people at the time of a private match. Empty if the lender named every borrower
+     * @param isStale whether the partner has had other people since the private match. No job sees the range then. It stays only so that
+     *     the next can be compared with it
      * @param rowsPerPersonInAll the most rows that one person has in all the dataset's ranges together
      */
-    public record Link(
-            DatasetName dataset,
-            SiteId lender,
-            boolean isList,
-            DatasetName follows,
-            DataVersion version,
-            KeyDigest keys,
-            String matchedWith,
-            int rowsPerPersonInAll) {
+    public record Link(DatasetName dataset, Lent lent, boolean isList, boolean isStale, int rowsPerPersonInAll) {
+        SiteId lender() {
+            return lent.lender;
+        }
+
         /** Part of a version's name, so it must never change. */
-        @Override
-        public String toString() {
-            return "(%s %s %s %d %d %s)".formatted(lender, follows, version, keys.high(), keys.low(), matchedWith);
+        String text() {
+            return "(%s %s %s %s %s %s %s)"
+                    .formatted(
+                            lent.lender,
+                            lent.follows,
+                            lent.version,
+                            lent.keys.high(),
+                            lent.keys.low(),
+                            lent.matchedWith,
+                            isStale);
         }
     }
 
@@ -74,51 +83,58 @@ public record People(int rowsPerPerson, Optional<Link> link) {
 
     People withRowsInAll(int rows) {
         return new People(
+                rowsPerPerson, link.map(own -> new Link(own.dataset, own.lent, own.isList, own.isStale, rows)));
+    }
+
+    People stale() {
+        return new People(
                 rowsPerPerson,
-                link.map(own -> new Link(
-                        own.dataset,
-                        own.lender,
-                        own.isList,
-                        own.follows,
-                        own.version,
-                        own.keys,
-                        own.matchedWith,
-                        rows)));
+                link.map(own -> new Link(own.dataset, own.lent, own.isList, true, own.rowsPerPersonInAll)));
     }
 
     boolean isList() {
         return link.filter(Link::isList).isPresent();
     }
 
+    boolean isStale() {
+        return link.filter(Link::isStale).isPresent();
+    }
+
     static People read(JsonNode json) {
+        int rows = json.path("rows_per_person").asInt(1);
+        if (!json.has("lender")) {
+            return new People(rows, Optional.empty());
+        }
+        Lent lent = new Lent(
+                new SiteId(json.required("lender").asText()),
+                new DatasetName(json.required("follows").asText()),
+                new DataVersion(json.required("version").asText()),
+                new KeyDigest(
+                        json.required("keys_high").asLong(),
+                        json.required("keys_low").asLong()),
+                json.required("matched_with").asText());
         return new People(
-                json.path("rows_per_person").asInt(1),
-                Optional.of(json)
-                        .filter(_ -> json.has("lender"))
-                        .map(_ -> new Link(
-                                new DatasetName(json.required("dataset").asText()),
-                                new SiteId(json.required("lender").asText()),
-                                json.required("is_list").asBoolean(),
-                                new DatasetName(json.required("follows").asText()),
-                                new DataVersion(json.required("version").asText()),
-                                new KeyDigest(
-                                        json.required("keys_high").asLong(),
-                                        json.required("keys_low").asLong()),
-                                json.required("matched_with").asText(),
-                                json.required("rows_per_person_in_all").asInt())));
+                rows,
+                Optional.of(new Link(
+                        new DatasetName(json.required("dataset").asText()),
+                        lent,
+                        json.required("is_list").asBoolean(),
+                        json.required("is_stale").asBoolean(),
+                        json.required("rows_per_person_in_all").asInt())));
     }
 
     @JsonValue
     ObjectNode json() {
         ObjectNode json = JsonNodeFactory.instance.objectNode().put("rows_per_person", rowsPerPerson);
         return link.map(own -> json.put("dataset", own.dataset.name())
-                        .put("lender", own.lender.name())
+                        .put("lender", own.lent.lender.name())
+                        .put("follows", own.lent.follows.name())
+                        .put("version", own.lent.version.name())
+                        .put("keys_high", own.lent.keys.high())
+                        .put("keys_low", own.lent.keys.low())
+                        .put("matched_with", own.lent.matchedWith)
                         .put("is_list", own.isList)
-                        .put("follows", own.follows.name())
-                        .put("version", own.version.name())
-                        .put("keys_high", own.keys.high())
-                        .put("keys_low", own.keys.low())
-                        .put("matched_with", own.matchedWith)
+                        .put("is_stale", own.isStale)
                         .put("rows_per_person_in_all", own.rowsPerPersonInAll))
                 .orElse(json);
     }

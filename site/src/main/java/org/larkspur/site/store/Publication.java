@@ -90,7 +90,7 @@ public record Publication(DataVersion version, List<Part> parts) {
                 .map(part -> part.dataset() + "="
                         + (part.alias().isEmpty() ? part.table().hex() : part.alias())
                         + (part.currencies().isEmpty() ? "" : part.currencies())
-                        + part.people().link().map(People.Link::toString).orElse(""))
+                        + part.people().link().map(People.Link::text).orElse(""))
                 .collect(Collectors.joining(" ", "version ", ""));
         return new Publication(new DataVersion(HexFormat.of().formatHex(siteSecret.derive(content), 0, 12)), sorted);
     }

@@ -21,8 +21,13 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
         Map<DatasetName, Table> tables = new HashMap<>();
         Map<KeyDigest, Table> keyHashes = new HashMap<>();
         List<LinkedViews.Range> ranges = new ArrayList<>();
+        List<People.Link> stale = new ArrayList<>();
         for (Part part : publication.ownParts()) {
             List<Part> linked = LinkedRange.allOf(publication, part.dataset());
+            linked.stream()
+                    .filter(range -> range.people().isStale())
+                    .forEach(range -> stale.add(range.people().link().orElseThrow()));
+            linked = linked.stream().filter(range -> !range.people().isStale()).toList();
             for (Part range : linked) {
                 ranges.add(LinkedViews.Range.of(
                         part, range, mapped(range, part.dataset(), List.of(), publication), settings.siteSecret()));
@@ -42,7 +47,7 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
             }
         }
         Snapshot unlinked = new Snapshot(publication.version(), tables, keyHashes);
-        return ranges.isEmpty() ? unlinked : new LinkedViews(unlinked, ranges).whole();
+        return ranges.isEmpty() ? unlinked : new LinkedViews(unlinked, ranges, stale).whole();
     }
 
     private MappedTable mapped(Part part, DatasetName name, List<Table.Earlier> beginnings, Publication publication)

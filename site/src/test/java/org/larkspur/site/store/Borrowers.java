@@ -38,7 +38,7 @@ public final class Borrowers {
         partner.linking()
                 .link(
                         BUREAU,
-                        new Linking.Lent(
+                        new People.Lent(
                                 new SiteId(lender),
                                 new DatasetName("loans"),
                                 new DataVersion("v" + all.length),
