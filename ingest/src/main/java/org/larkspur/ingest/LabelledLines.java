@@ -22,7 +22,10 @@ final class LabelledLines {
     /** Such as "North Total". That may be a firm's name too. */
     private static final Pattern SUBTOTAL = Pattern.compile("(?iu)(.* )?(sub-?|zwischen)?(" + SUMS + ")([ :].*)?");
 
-    private static final Pattern SUMMARY = Pattern.compile("(?iu)(sub-?|grand )?(" + SUMS
+    /** These are nobody's name, and no value of a column. */
+    private static final Pattern NO_NAME = Pattern.compile("(?iu)(sub[- ]?|grand |zwischen)(" + SUMS + ") ?:?");
+
+    private static final Pattern SUMMARY = Pattern.compile("(?iu)(" + SUMS
             + ") ?:?|((weighted )?(average|avg|mean)|median|min(imum)?|max(imum)?|count|st(d\\.? ?)?dev)[.:]?");
 
     /** A flag or a small count is the sum of fewer by accident. */
@@ -85,14 +88,20 @@ final class LabelledLines {
                             .formatted(line));
         }
         if (!counted) {
-            String doubt = doubtAbout(texts);
-            if (!doubt.isEmpty() || (last && sums.areIn(cells, MANY_TERMS))) {
+            String label = labelOf(texts);
+            String doubt = doubtAbout(label, texts);
+            boolean subtotal = NO_NAME.matcher(label).matches()
+                    || (sums.anyIsIn(cells, 2) && SUBTOTAL.matcher(label).matches());
+            if (subtotal || !doubt.isEmpty() || (last && sums.areIn(cells, MANY_TERMS))) {
                 firstClosing = firstClosing == 0 ? line : firstClosing;
                 closing.add(doubt);
             } else if (firstClosing > 0) {
                 ordinary.addAll(closing);
                 closing.clear();
                 firstClosing = 0;
+            }
+            if (subtotal || last) {
+                requirePlainEnd();
             }
         }
         sums.add(cells);
@@ -109,8 +118,7 @@ final class LabelledLines {
     }
 
     /** The line's label if that names a summary, "note" if it has words and nothing else, and otherwise nothing. */
-    private String doubtAbout(List<String> texts) {
-        String label = labelOf(texts);
+    private String doubtAbout(String label, List<String> texts) {
         String doubt = "";
         if (SUMMARY.matcher(label).matches()) {
             doubt = label;

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * such as {@code <dataset>.manifest} for the whole export.
  */
 final class Manifests {
-    private static final Pattern NAME = Pattern.compile("(?i).*manifest(\\.json)?|" + Manifest.PARQUET_SUMMARY);
+    private static final Pattern NAME = Pattern.compile("(?i).*manifest(\\.json)?|" + ExportManifest.PARQUET_SUMMARY);
     private static final String REMEDY =
             "If the export was changed on purpose, move the manifest away, and " + ControlTotal.ADVICE;
 
@@ -73,8 +73,8 @@ final class Manifests {
             List<Path> below =
                     parts.stream().filter(part -> part.startsWith(folder)).toList();
             try {
-                Manifest manifest = Manifest.read(file);
-                Map<Path, Manifest.Entry> entries = entriesOf(manifest, folder, below);
+                ExportManifest manifest = ExportManifest.read(file);
+                Map<Path, ExportManifest.Entry> entries = entriesOf(manifest, folder, below);
                 if (!entries.isEmpty()) {
                     below.forEach(part -> unlisted.putIfAbsent(part, name));
                     listed.addAll(entries.keySet());
@@ -116,14 +116,14 @@ final class Manifests {
     }
 
     /** By part. Empty if the manifest is no list of these parts. */
-    private static Map<Path, Manifest.Entry> entriesOf(Manifest manifest, Path folder, List<Path> parts)
+    private static Map<Path, ExportManifest.Entry> entriesOf(ExportManifest manifest, Path folder, List<Path> parts)
             throws IOException {
         Map<String, Path> byName = parts.stream()
                 .collect(Collectors.toMap(part -> folder.relativize(part).toString(), part -> part));
         int depth = parts.isEmpty() ? 1 : folder.relativize(parts.getFirst()).getNameCount();
-        Map<Path, Manifest.Entry> entries = new LinkedHashMap<>();
+        Map<Path, ExportManifest.Entry> entries = new LinkedHashMap<>();
         Optional<String> absent = Optional.empty();
-        for (Manifest.Entry entry : manifest.entries()) {
+        for (ExportManifest.Entry entry : manifest.entries()) {
             String name = lastNames(entry.path(), depth);
             Path part = byName.get(name);
             if (part == null || (entries.put(part, entry) != null && manifest.known())) {
@@ -151,10 +151,10 @@ final class Manifests {
     }
 
     /** Redshift counts each text file's header as a record. That is allowed only for a part that is known to be whole. */
-    private static long headersIn(Map<Path, Manifest.Entry> entries) throws IOException {
+    private static long headersIn(Map<Path, ExportManifest.Entry> entries) throws IOException {
         long headers = 0;
-        for (Map.Entry<Path, Manifest.Entry> part : entries.entrySet()) {
-            Manifest.Entry entry = part.getValue();
+        for (Map.Entry<Path, ExportManifest.Entry> part : entries.entrySet()) {
+            ExportManifest.Entry entry = part.getValue();
             if (entry.bytes().isPresent() && entry.rows().orElse(1L) > 0 && !DataFiles.isParquet(part.getKey())) {
                 headers++;
             }

@@ -17,7 +17,7 @@ final class PartContents {
     private final List<Digest> parts = new ArrayList<>();
 
     /** The hashes of a part's rows are added, so that the digest of several parts is the sum of theirs. */
-    final class Digest {
+    static final class Digest {
         private final Path name;
         private final Set<Long> different = new HashSet<>();
 

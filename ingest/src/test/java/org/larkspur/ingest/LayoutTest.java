@@ -75,6 +75,14 @@ class LayoutTest {
                         "a subtotal",
                         PLAIN.replace("Köln,20.25", "Köln Total,195,\nKöln,20.25"),
                         "line 22 is labelled as a total"),
+                argumentSet(
+                        "a subtotal of a few",
+                        PLAIN.replace("Köln,4.25", "Köln Total,7,\nKöln,4.25"),
+                        "line 6 looks like a line of totals"),
+                argumentSet(
+                        "a subtotal of other rows",
+                        PLAIN.replace("Köln,40.25", "Subtotal,7,\nKöln,40.25"),
+                        "line 42 looks like a line of totals"),
                 argumentSet("totals of other rows", PLAIN + "Total,9000,\n", "line 122 looks like a line of totals"),
                 argumentSet("a note", PLAIN + "Source: core system,,\n", "line 122 looks like"),
                 argumentSet("a note of one word", PLAIN + "Confidential,,\n", "line 122 looks like"),

@@ -27,7 +27,7 @@ import org.apache.parquet.format.Util;
  * @param rows in all of them
  * @param known false for a form that is not Redshift's or Parquet's, whose names of files need not be those of parts
  */
-record Manifest(List<Entry> entries, Optional<Long> rows, boolean known) {
+record ExportManifest(List<Entry> entries, Optional<Long> rows, boolean known) {
     static final String PARQUET_SUMMARY = "_metadata";
 
     private static final List<String> TOTALS = List.of("/meta/record_count", "/record_count", "/row_count", "/rows");
@@ -39,7 +39,7 @@ record Manifest(List<Entry> entries, Optional<Long> rows, boolean known) {
         }
     }
 
-    static Manifest read(Path file) throws IOException {
+    static ExportManifest read(Path file) throws IOException {
         if (DataFiles.name(file).equals(PARQUET_SUMMARY)) {
             return ofParquet(file);
         }
@@ -53,7 +53,7 @@ record Manifest(List<Entry> entries, Optional<Long> rows, boolean known) {
         }
     }
 
-    private static Manifest ofJson(JsonNode json) {
+    private static ExportManifest ofJson(JsonNode json) {
         Optional<Long> total =
                 TOTALS.stream().flatMap(at -> number(json.at(at)).stream()).findFirst();
         if (!json.at("/entries/0/url").isTextual()) {
@@ -71,11 +71,11 @@ record Manifest(List<Entry> entries, Optional<Long> rows, boolean known) {
                 .map(all -> all.stream()
                         .mapToLong(entry -> entry.rows.orElseThrow())
                         .sum());
-        return new Manifest(entries, total.or(() -> sum), true);
+        return new ExportManifest(entries, total.or(() -> sum), true);
     }
 
-    private static Manifest ofNames(Stream<String> texts, Optional<Long> rows) {
-        return new Manifest(
+    private static ExportManifest ofNames(Stream<String> texts, Optional<Long> rows) {
+        return new ExportManifest(
                 texts.filter(DataFiles::isNamedAsPart)
                         .distinct()
                         .map(Entry::new)
@@ -89,7 +89,7 @@ record Manifest(List<Entry> entries, Optional<Long> rows, boolean known) {
                 ? Stream.of(json.asText())
                 : Stream.concat(
                         json.propertyStream().map(property -> property.getKey()),
-                        json.valueStream().flatMap(Manifest::textsIn));
+                        json.valueStream().flatMap(ExportManifest::textsIn));
     }
 
     private static Optional<Long> number(JsonNode json) {
@@ -97,7 +97,7 @@ record Manifest(List<Entry> entries, Optional<Long> rows, boolean known) {
     }
 
     /** The file is a footer with the row groups of all the parts, which may be too many to hold at once. */
-    private static Manifest ofParquet(Path file) throws ImportException {
+    private static ExportManifest ofParquet(Path file) throws ImportException {
         Set<String> paths = new LinkedHashSet<>();
         long[] rows = {0};
         try (FileChannel bytes = FileChannel.open(file)) {
@@ -120,7 +120,7 @@ record Manifest(List<Entry> entries, Optional<Long> rows, boolean known) {
             throw damaged();
         }
         // Without row groups it gives only the schema.
-        return new Manifest(
+        return new ExportManifest(
                 paths.stream().map(Entry::new).toList(), Optional.of(rows[0]).filter(count -> count > 0), true);
     }
 
