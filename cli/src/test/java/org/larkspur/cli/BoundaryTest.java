@@ -72,10 +72,13 @@ class BoundaryTest {
                 .that()
                 .resideOutsideOfPackage("org.larkspur.gate..")
                 .should()
-                .callMethodWhere(describe(
-                        "it applies one of rules 3 to 6",
-                        call -> call.getTargetOwner().isEquivalentTo(Rules.class)
-                                && !call.getName().matches("threshold|allowsChange|equals|hashCode")))
+                .callMethodWhere(
+                        describe(
+                                "it applies one of rules 3 to 6",
+                                call -> call.getTargetOwner().isEquivalentTo(Rules.class)
+                                        && !call.getName()
+                                                .matches(
+                                                        "threshold|rowsPerPerson|forPeopleWith|stricterOf|allowsChange|equals|hashCode")))
                 .check(SITE);
     }
 

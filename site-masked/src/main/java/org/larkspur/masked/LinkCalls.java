@@ -86,6 +86,11 @@ final class LinkCalls implements AutoCloseable {
                     last = Optional.of(terms);
                 }
                 try {
+                    if (!terms.policy.sharingWith(partner).equals(Optional.of(Sharing.PRIVATE))
+                            && !site.policy().isUnreadable()) {
+                        // No further match would take an erased borrower out of the tags.
+                        OrphanedFiles.delete(files, Set.of());
+                    }
                     if (terms.policy.sharingWith(partner).isPresent() && holds(terms)) {
                         call(terms);
                     }

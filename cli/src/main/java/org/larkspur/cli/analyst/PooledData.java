@@ -28,10 +28,12 @@ import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.DataFile;
+import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.ingest.SchemaFile;
@@ -131,7 +133,8 @@ final class PooledData {
     private static Holding collect(DataFile file, SchemaFile schema, List<Row> rows, long others) throws IOException {
         try {
             RowSource source = SourceFiles.open(file.path(), schema);
-            int width = source.columns().size();
+            Schema visible = BorrowerColumns.without(source.schema());
+            int width = visible.size();
             Set<Long> keys = new HashSet<>();
             source.sendTo((key, cells, from) -> {
                 if (!keys.add(key)) {
@@ -154,7 +157,7 @@ final class PooledData {
             return new Holding(
                     new SiteId(file.site()),
                     new DatasetName(file.dataset()),
-                    source.schema(),
+                    visible,
                     rows.size(),
                     source.hasKeys() ? (double) meanKey : Double.NaN,
                     Holding.restOf(meanKey),

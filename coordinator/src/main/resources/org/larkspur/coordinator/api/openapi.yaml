@@ -241,6 +241,18 @@ paths:
                 required: [datasets]
                 properties:
                   datasets: {type: array, items: {$ref: "#/components/schemas/Dataset"}}
+                  links:
+                    description: One for each linked dataset and lender. A dataset is listed above only if all its links are made.
+                    type: array
+                    items:
+                      type: object
+                      required: [dataset, partner, lender, state]
+                      properties:
+                        dataset: {type: string}
+                        partner: {type: string}
+                        lender: {type: string}
+                        state: {type: string, enum: [LINKED, PENDING, NOT_SHARED, REFUSED]}
+                        problem: {type: string}
         "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 

@@ -24,9 +24,27 @@ class NeedlessRefusalsTest {
     }
 
     @Test
-    @KnownIssue(value = "E13: a quotient across sites is not split into factors", symptom = "not to raise a throwable")
-    void soIsTheirQuotient() {
-        assertThatCode(() -> scripts.assertRight("B = mean(debt / rate)")).doesNotThrowAnyException();
+    void soIsTheirQuotient() throws InterruptedException {
+        scripts.assertRight("B = mean(debt / rate)");
+        scripts.assertRight("B = sum(term / debt)");
+    }
+
+    @Test
+    void manyPartnersColumnsWithGapsAreFilledBeforeOrAfterTheyAreJoined() throws InterruptedException {
+        Scripts gaps = new Scripts(
+                new MemoryConsortium()
+                        .atLenders("X", table(3, (_, _) -> random.nextGaussian()))
+                        .atPartner("Z", table(12, (row, _) -> row % 7 == 0 ? Double.NaN : random.nextGaussian()))
+                        .optingIn(),
+                "X = read('X'); Z = read('Z')\n");
+
+        gaps.assertRight("W = replace(target = cbind(X, Z), pattern = NaN, replacement = 0.5); B = t(W) %*% W");
+        gaps.assertRight("J = cbind(Z[, 1:4], X, Z[, 5:12]); B = cov(ifelse(is.nan(J), t(seq(1, 15)) / 8, J))");
+        gaps.assertRight("""
+                W = X
+                for (j in 1:12) { W = cbind(W, replace(target = Z[, j], pattern = NaN, replacement = j)) }
+                B = t(W) %*% W
+                """);
     }
 
     @Test

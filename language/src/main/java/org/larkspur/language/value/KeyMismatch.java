@@ -1,5 +1,6 @@
 package org.larkspur.language.value;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -15,6 +16,8 @@ import org.larkspur.algebra.id.DatasetName;
 /** Says why two datasets cannot be joined, and whose owners can mend it. The centre knows only each site's count and digest of keys. */
 final class KeyMismatch {
     private static final String OTHER_KEYS = "do not have the same keys";
+    private static final String LINKING =
+            " A partner's dataset can be linked instead, whatever its keys: see \"links\" and \"shares_borrowers_with\" in docs/linking.md.";
     private static final String SAME_BORROWERS = "to publish them for the same borrowers, with a key for each.";
 
     private KeyMismatch() {}
@@ -50,7 +53,8 @@ final class KeyMismatch {
             problem = "%s: %s, against %s".formatted(OTHER_KEYS, counts(one, mine), counts(other, theirs));
             remedy = rowsOf(mine) < rowsOf(theirs) ? remedy(mine, theirs) : remedy(theirs, mine);
         }
-        return error(one.dataset(), other.dataset(), problem, remedy);
+        boolean isPartners = Collections.disjoint(one.sites(), other.sites());
+        return error(one.dataset(), other.dataset(), problem, isPartners ? remedy + LINKING : remedy);
     }
 
     /** The holdings that may be at fault. If all but one add up to the other dataset, that one is. */

@@ -97,7 +97,11 @@ final class LinearForms {
         };
         return form.filter(found -> isSmall(found) && (forms.hasRoomFor(MOST_CELLS) || found.isConstant()))
                 .flatMap(found -> found.isConstant() ? Optional.of(found) : inRange(node, found))
-                .or(() -> traits.of(node).fitted() ? Optional.empty() : Optional.of(LinearForm.atom(node)));
+                .or(() -> traits.of(node).fitted() ? Optional.empty() : Optional.of(atomsOf(node)));
+    }
+
+    private LinearForm atomsOf(RowExpr node) {
+        return ColumnsBySite.of(node, groups).orElseGet(() -> LinearForm.atom(node));
     }
 
     private Optional<LinearForm> binary(

@@ -37,12 +37,21 @@ public record SplitFactors(Fragment fragment, double scale) {
                 .findFirst();
     }
 
+    /** Only a quotient of two operands is taken apart, since with more the order of the steps could matter. */
+    private static List<RowExpr> quotientOrFactors(RowExpr input, SiteGroups groups) {
+        boolean isQuotient = input.op().equals(new RowOp.Binary(BinaryOp.DIVIDE))
+                && input.inputs().stream().allMatch(side -> side.variesByRow() && groups.together(side.datasets()));
+        return isQuotient
+                ? List.of(input.input(0), RowExpr.ONE.zip(BinaryOp.DIVIDE, input.input(1)))
+                : Factors.of(input);
+    }
+
     /** Anything else is returned as it is. */
     public static SplitFactors of(Fragment fragment, SiteGroups groups) {
         if (!(fragment instanceof Fragment.Sums(Cohort cohort, RowExpr input)) || input.cols() > 1) {
             return new SplitFactors(fragment, 1);
         }
-        List<RowExpr> factors = Conjuncts.of(Factors.of(input), groups);
+        List<RowExpr> factors = Conjuncts.of(quotientOrFactors(input, groups), groups);
         if (groups.together(input.datasets())
                 || (factors.stream().anyMatch(Factors::isExtremeConstant)
                         && Factors.largestHarmless(factors).isEmpty())

@@ -96,7 +96,7 @@ public final class StoreMigration {
         try {
             return JsonFile.parse(content, ObjectNode.class).path("format").asInt(UNSTATED);
         } catch (IOException _) {
-            return VersionFiles.FORMAT - 1;
+            return STEPS.getLast().reaches() - 1;
         }
     }
 }

@@ -69,7 +69,7 @@ final class LinkRule {
     }
 
     private void require(long people, People.Link link, String problem) throws ImportException {
-        if (rules.few(people)) {
+        if (!rules.allowsChange(people)) {
             throw new ImportException("TOO_FEW_ROWS: dataset '%s' %s. That must be none, or at least %d"
                     .formatted(link.dataset(), problem.formatted(people, link.lender()), rules.threshold()));
         }
