@@ -10,7 +10,7 @@ from sklearn.linear_model import LogisticRegression, Ridge
 
 from ...harness.cluster import eventually, running_cluster
 from ...harness.command import larkspur as command
-from .real_keys import BUREAU, EVERYONE, LENDERS, left_join, loans_of, write, write_policy
+from .real_keys import BUREAU, EVERYONE, LENDERS, SCORES, left_join, loans_of, write, write_policy
 
 OWN, THEIRS = ["amount", "age"], ["s0", "s1"]
 COLUMNS = OWN + [f"bureau.{name}" for name in THEIRS]
@@ -91,6 +91,15 @@ def test_so_are_pca_the_partners_logit_and_a_fit_on_those_who_were_found(client,
     found = joined[joined.found == 1]
     model = larkspur.Ridge(client=client).fit("loans", "margin", COLUMNS, where="bureau.found")
     assert_allclose(model.coef_, Ridge().fit(found[OWN + THEIRS], found.margin).coef_, rtol=1e-9, atol=1e-12)
+
+
+def test_many_columns_with_gaps_can_be_fitted_and_correlated(client, rows):
+    joined, columns = filled(rows, OWN + SCORES)
+    model = larkspur.Ridge(client=client).fit("loans", "margin", OWN + [f"bureau.{name}" for name in SCORES])
+    assert_allclose(model.coef_, Ridge().fit(columns, joined.margin).coef_, rtol=1e-9, atol=1e-12)
+
+    found = client.correlation("loans", ["margin", "bureau.s0", "bureau.s1"])
+    assert_allclose(found, joined[["margin", "s0", "s1"]].corr(), rtol=1e-9)
 
 
 def test_a_job_may_leave_out_a_lender_even_one_that_is_down(cluster, client, rows):

@@ -90,7 +90,7 @@ final class KeyMismatch {
         }
         return String.format(
                 Locale.ROOT,
-                "Ask %s to add the %,d borrowers that it lacks with 'publish --append', or %s to publish without them. A site cannot publish only a few new rows: see docs/publishing.md.",
+                "Ask %s to add the borrowers that it lacks, which are at least %,d, with 'publish --append', or %s to publish without them. A site cannot publish only a few new rows: see docs/publishing.md.",
                 fewer.size() == 1 ? behind : "whichever of " + behind + " is behind",
                 lacking,
                 more.size() == 1 ? ahead : "whichever site added them");

@@ -28,7 +28,9 @@ class KeyMismatchTest {
         var error = KeyMismatch.between(LOANS, dataset("scores", held("bureau", 0, 1100)));
 
         assertThat(error.hint())
-                .startsWith("Ask bureau to add the 100 borrowers that it lacks with 'publish --append'");
+                .startsWith(
+                        "Ask bureau to add the borrowers that it lacks, which are at least 100, with 'publish --append'")
+                .contains("shares_borrowers_with");
     }
 
     @Test
@@ -38,7 +40,7 @@ class KeyMismatchTest {
         assertThat(error)
                 .hasMessageEndingWith(
                         "1,240 rows at bureau, against 'loans' with 1,000 rows at north, 200 rows at south");
-        assertThat(error.hint()).contains("the 40 borrowers", "or bureau to publish without them");
+        assertThat(error.hint()).contains("at least 40", "or bureau to publish without them");
     }
 
     @Test

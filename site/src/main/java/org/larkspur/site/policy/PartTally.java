@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PartRules;
 import org.larkspur.site.store.RowHistory;
@@ -29,6 +31,7 @@ final class PartTally implements Division.Tally {
     private final List<RowHistory> rewrites;
     private final PartRules rules;
     private final long lowestRow;
+    private final BitSet partsWithFound = new BitSet();
     private final Map<Integer, PartRules.Count> counts = new HashMap<>();
     private final Map<Integer, Likeness> likenesses = new HashMap<>();
     private final BitSet fullParts = new BitSet();
@@ -81,6 +84,20 @@ final class PartTally implements Division.Tally {
         fullParts.clear();
     }
 
+    /**
+     * In a linked range, rows change when the partner comes to know their borrowers, so none of the new rows may be a miss. A set that
+     * has only misses tells of nobody, and needs no new rows to hide a change.
+     */
+    private void noteFound(BlockValues block, BitSet members, int[] partOf) {
+        Holding rows = division.table().holding();
+        if (rows.isLinked() && !rewrites.isEmpty()) {
+            BitSet found = block.membersOf(
+                    SummedSet.where(Set.of(StoredColumn.foundIn(rows).recipe())));
+            found.and(members);
+            found.stream().forEach(row -> partsWithFound.set(partOf[row]));
+        }
+    }
+
     /** Once the count has ended. It is exact unless the set is thin. */
     BitSet partsWithRows() {
         return partsWithRows;
@@ -92,6 +109,7 @@ final class PartTally implements Division.Tally {
         members.clear(0, from);
         members.clear(to, Table.BLOCK_ROWS);
         meetsCohort |= members.intersects(block.membersOf(division.cohort()));
+        noteFound(block, members, partOf);
         if (set.summed().isEmpty() && !division.withAllSegments().equals(division.parts())) {
             crossTable = Objects.requireNonNullElseGet(
                     crossTable, () -> new CrossTable(division.parts(), division.withAllSegments(), rules));
@@ -143,6 +161,8 @@ final class PartTally implements Division.Tally {
         if (firstRow == 0) {
             thin = thin.or(() -> counts.keySet().stream()
                     .filter(part -> !counts.get(part).hidesChanges())
+                    .filter(part -> partsWithFound.get(part)
+                            || !division.table().holding().isLinked())
                     .findFirst()
                     .map(part -> new Thin(part, 0, true)));
         }

@@ -150,10 +150,10 @@ final class Segments {
         return stored(RecipeColumn.of(recipe, 0)).flatMap(this::cutsOf).orElse(List.of());
     }
 
-    /** The last column of a linked dataset, {@code found}, needs no declaring. */
+    /** The column {@code found} of a linked dataset needs no declaring. */
     private Optional<List<Double>> cutsOf(StoredColumn column) {
         Holding holding = holdings.get(column.dataset());
-        return holding.isLinked() && column.index() == holding.schema().size() - 1
+        return holding.isLinked() && column.equals(StoredColumn.foundIn(holding))
                 ? Optional.of(List.of())
                 : policy.cutsOf(column.dataset(), declarationOf(column).name());
     }

@@ -26,6 +26,12 @@ record StoredColumn(RowOp.Source source, int index) implements Comparable<Stored
         return IntStream.range(0, source.cols()).mapToObj(index -> new StoredColumn(source, index));
     }
 
+    /** Of a linked dataset. */
+    static StoredColumn foundIn(Holding linked) {
+        int cols = linked.schema().size();
+        return new StoredColumn(new RowOp.Source(linked.dataset(), cols), cols - 1);
+    }
+
     DatasetName dataset() {
         return source.dataset();
     }
