@@ -174,8 +174,8 @@ public final class CoordinatorNode implements AutoCloseable {
         own(new InheritedJobs(ledgerConfig, ledger.imports()));
         LedgerRegister register = own(new LedgerRegister(ledger));
         RetentionAgreement retention = own(new RetentionAgreement(ledgerConfig, ledger));
-        MembershipReview membership = new MembershipReview(config.siteIds(), register);
         Hub hub = own(new Hub(config.siteIds(), register, Scheduler.system(), config.wanBytesPerSecond()));
+        MembershipReview membership = new MembershipReview(config.siteIds(), register, hub::isMissed);
         own(LinkServer.listen(
                 new InetSocketAddress(config.bindHost(), config.sitePort()), credentials, hub, ledger.protocol()));
         Jobs jobs = own(new Jobs(ledger, config.markDir(), new Driver(hub), JobLimits.STANDARD, hub::waitingFor));

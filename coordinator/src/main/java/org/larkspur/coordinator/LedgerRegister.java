@@ -48,9 +48,14 @@ final class LedgerRegister implements SiteRegister, AutoCloseable {
     }
 
     @Override
+    public boolean awaitsWordOf(SiteId site) {
+        return ledger.awaitsWordOf(site);
+    }
+
+    @Override
     public LedgerProgress progressFor(SiteId site) {
         LeaderTerm current = leaderTerm;
-        return current == null || ledger.awaitsWordOf(site) ? LedgerProgress.NONE : current.progress();
+        return current == null || awaitsWordOf(site) ? LedgerProgress.NONE : current.progress();
     }
 
     @Override

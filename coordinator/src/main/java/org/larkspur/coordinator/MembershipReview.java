@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.api.Sites;
@@ -22,9 +23,12 @@ final class MembershipReview {
 
     private final List<SiteId> listed;
     private final SiteRegister register;
+    private final Predicate<SiteId> isMissed;
     private volatile LeaderTerm leaderTerm;
 
-    MembershipReview(List<SiteId> listed, SiteRegister register) {
+    /** @param isMissed whether jobs fail for want of a site that only other sites remember */
+    MembershipReview(List<SiteId> listed, SiteRegister register, Predicate<SiteId> isMissed) {
+        this.isMissed = isMissed;
         this.listed = listed;
         this.register = register;
     }
@@ -49,7 +53,7 @@ final class MembershipReview {
         SiteMembership membership = new SiteMembership(register);
         if (listed.contains(site)) {
             return Sites.Removal.STILL_LISTED;
-        } else if (!membership.knows(site)) {
+        } else if (!membership.knows(site) && !isMissed.test(site)) {
             return Sites.Removal.UNKNOWN;
         }
         if (!membership.hasLeft(site)) {

@@ -36,7 +36,7 @@ public final class BackupCommand extends Subcommand {
             requireWhole(summary);
         } catch (Backup.MayBeBehind e) {
             throw new CommandFailure(
-                    Exit.UNAVAILABLE, e.getMessage() + ". Back up another coordinator, or add --as-it-is");
+                    Exit.UNAVAILABLE, e.getMessage() + ". Back up another coordinator, or later, or add --as-it-is");
         }
     }
 

@@ -9,12 +9,16 @@ import static org.larkspur.cli.links.Simulation.FIRST;
 import static org.larkspur.cli.links.Simulation.SECOND;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
@@ -28,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
@@ -37,7 +42,6 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.Messages;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.testing.KnownIssue;
 
 /** What one site says, or has not yet said, stops no job that does not need it. */
 @Timeout(120)
@@ -175,30 +179,149 @@ class MembershipTest {
         assertThat(world.open("whole", ADDED).versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
     }
 
-    @Test
-    @KnownIssue(
-            value = "G4: a ledger that was put back unawares believes what it knew of a site that is down",
-            symptom = "to raise a throwable")
-    void aLedgerThatWasPutBackLeavesOutNoLender() throws Exception {
+    /** The ledger's disks are the same in both runs, and so is all that it hears until a job opens. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLedgerThatWasPutBackLeavesOutNoLenderAndWaitsForNoOther(boolean secondLenderJoined) throws Exception {
         world.started().advance(5);
-        world.lender1.publish(ADDED, 1);
-        world.advance(5);
-        world.kill(world.lender1);
+        publishFirst(world.lender1);
         Map<String, byte[]> snapshot = world.register.withPrefix("");
-        world.lender2.publish(ADDED, 1);
-        world.advance(5);
+        if (secondLenderJoined) {
+            publishFirst(world.lender2);
+        }
         world.kill(world.lender2);
         world.kill(world.partner);
 
-        world.register = new MemoryRegister();
-        snapshot.forEach((key, value) -> world.register.put(key, value).join());
-        leadWith(2, all);
+        putBack(snapshot, all);
         world.restart(world.lender1);
         world.advance(10);
         Future<Federation> job = world.opening(FIRST, "job", ADDED);
         world.advance(130);
 
-        assertThatThrownBy(() -> world.finish(job)).hasMessageContaining(world.lender2.id + " has been unreachable");
+        if (secondLenderJoined) {
+            assertThatThrownBy(() -> world.finish(job))
+                    .hasMessageContaining(world.lender2.id + " has been unreachable");
+            assertThat(openedOn("named", ADDED, world.lender1).versions()).containsOnlyKeys(world.lender1.id);
+            world.restart(world.lender2);
+            world.advance(3);
+            assertThat(world.open("whole", ADDED).versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
+        } else {
+            assertThat(world.finish(job).versions()).containsOnlyKeys(world.lender1.id);
+        }
+    }
+
+    @Test
+    void aLenderFirstPublishesADatasetOnlyOnceEveryHolderHasStoredThat() throws Exception {
+        world.started().advance(5);
+        publishFirst(world.lender1);
+        world.kill(world.lender1);
+        world.kill(world.partner);
+
+        Future<?> publishing = proposing(world.lender2);
+        assertAwaits(world.lender1);
+        assertThat(publishing).isNotDone();
+
+        world.restart(world.lender1);
+        world.advance(3);
+        publishing.get();
+        assertThat(world.lender1.root.resolve("marks/holders")).content().contains("added\tlender-1\tlender-2\n");
+    }
+
+    @Test
+    void aProposalThatWasWithdrawnHoldsUpNoJobUnderALaterLeader() throws Exception {
+        world.started().advance(5);
+        publishFirst(world.lender1);
+        publishFirst(world.partner);
+        world.kill(world.partner);
+        Future<?> publishing = proposing(world.lender2);
+        assertAwaits(world.partner);
+        publishing.cancel(true);
+        world.until(() -> world.lender2.store.toAnnounce().publication().proposal() == 0);
+        world.advance(5);
+
+        world.kill(world.lender2);
+        world.restart(world.partner);
+        leadAnew(2);
+        world.advance(10);
+
+        assertThat(world.open("job", ADDED).versions()).containsOnlyKeys(world.lender1.id, world.partner.id);
+    }
+
+    @Test
+    void nobodyBeginsADatasetThatAnUnheardSiteMayHaveBegun() throws Exception {
+        world.started().advance(5);
+        Map<String, byte[]> snapshot = world.register.withPrefix("");
+        publishFirst(world.lender2);
+        world.kill(world.lender2);
+        putBack(snapshot, all).unheard.add(world.lender2.id);
+        world.advance(10);
+
+        Future<?> publishing = proposing(world.lender1);
+
+        assertAwaits(world.lender2);
+        assertThat(publishing.cancel(true)).as("it was still waiting").isTrue();
+    }
+
+    @Test
+    void norDoesANewSiteThatStartsWithIt() throws Exception {
+        leadWith(2, List.of(world.lender1.id, world.partner.id));
+        world.started().advance(5);
+        Map<String, byte[]> snapshot = world.register.withPrefix("");
+        publishFirst(world.lender1);
+        world.kill(world.lender1);
+        world.lender2.publish(ADDED, 1);
+        putBack(snapshot, all).unheard.add(world.lender1.id);
+        world.advance(10);
+
+        Future<Federation> job = world.opening(FIRST, "job", ADDED);
+        world.advance(130);
+
+        assertThatThrownBy(() -> world.finish(job)).hasMessageContaining(world.lender1.id + " has been unreachable");
+    }
+
+    @Test
+    void aHolderThatOldSettingsLackIsNeededUntilAnOperatorRemovesIt() throws Exception {
+        leadWith(2, withoutLender2);
+        world.started().advance(5);
+        Map<String, byte[]> backup = new HashMap<>(world.register.withPrefix(""));
+        backup.put(HistoryLoss.KEY, new byte[] {1});
+        leadWith(3, all);
+        assertThat(opened("joined").versions()).containsKey(world.lender2.id);
+
+        putBack(backup, withoutLender2);
+        world.advance(10);
+        assertThat(world.hub().isMissed(world.lender2.id)).isFalse();
+        assertThatThrownBy(() -> world.open("without", LOANS))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.SITE_UNREACHABLE)
+                .hasMessageContaining(world.lender2.id + " holds a part");
+        assertThat(world.hub().isMissed(world.lender2.id)).isTrue();
+
+        world.remove(world.lender2);
+        leadWith(10, withoutLender2);
+        assertThat(opened("removed").versions()).containsOnlyKeys(world.lender1.id);
+        assertThat(world.lender1.root.resolve("marks/holders")).content().doesNotContain(world.lender2.id.name());
+    }
+
+    /** A site that has just been upgraded has no such file either. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSiteWhoseListsAreLostOrDamagedLearnsThemFromTheLedgerWhileAHolderIsDown(boolean damaged) throws Exception {
+        world.started().advance(5);
+        Path file = world.lender1.root.resolve("marks/holders");
+        String lists = Files.readString(file);
+        assertThat(lists).contains(world.lender2.id.name());
+        world.kill(world.lender1);
+        world.kill(world.lender2);
+        Files.delete(file);
+        if (damaged) {
+            Files.writeString(file, lists.replace("lender-2", "lender-3"));
+        }
+
+        leadAnew(2);
+        world.restart(world.lender1);
+        world.advance(5);
+
+        assertThat(file).hasContent(lists);
     }
 
     @Test
@@ -425,6 +548,38 @@ class MembershipTest {
         world.admit(listed);
         world.restart(FIRST, listed);
         world.hub().lead(term);
+    }
+
+    private MemoryRegister putBack(Map<String, byte[]> snapshot, List<SiteId> listed) {
+        MemoryRegister old = new MemoryRegister();
+        snapshot.forEach((key, value) -> old.put(key, value).join());
+        world.register = old;
+        leadWith(9, listed);
+        return old;
+    }
+
+    private void publishFirst(TestSite site) throws Exception {
+        Future<?> publishing = proposing(site);
+        world.advance(3);
+        publishing.get();
+        world.advance(1);
+    }
+
+    /** The publisher's thread may not have run yet, so its waiting alone would prove nothing. */
+    private void assertAwaits(TestSite site) {
+        List<Wire.Beat> told = new ArrayList<>();
+        world.spoil = link -> link.toSite.forEach(bytes ->
+                told.add(Messages.parse(Wire.ToSite.getDefaultInstance(), bytes).getBeat()));
+        world.advance(20);
+        assertThat(told)
+                .allMatch(beat -> beat.getRecordedProposal() == 0)
+                .anyMatch(beat -> beat.getProposalAwaits().equals(site.id.name()));
+    }
+
+    private Federation openedOn(String job, DatasetName dataset, TestSite site) throws Exception {
+        Submission named = new Submission(
+                Questions.SUBMISSION.analyst(), "print(1)", new TreeMap<>(), new TreeSet<>(Set.of(site.id)));
+        return world.finish(world.begin(() -> world.hub().open(Questions.attempt(job), named, Set.of(dataset))));
     }
 
     /** Returns once the site has announced that it means to publish a new dataset. */

@@ -3,6 +3,7 @@ package org.larkspur.cli.links;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -16,6 +17,7 @@ final class MemoryRegister implements SiteRegister {
     private final Map<String, Duration> putAt = new ConcurrentHashMap<>();
     private final Supplier<Duration> elapsed;
 
+    final Set<SiteId> unheard = ConcurrentHashMap.newKeySet();
     volatile LedgerProgress progress = LedgerProgress.NONE;
 
     MemoryRegister() {
@@ -47,7 +49,12 @@ final class MemoryRegister implements SiteRegister {
     }
 
     @Override
+    public boolean awaitsWordOf(SiteId site) {
+        return unheard.contains(site);
+    }
+
+    @Override
     public LedgerProgress progressFor(SiteId site) {
-        return progress;
+        return awaitsWordOf(site) ? LedgerProgress.NONE : progress;
     }
 }

@@ -57,7 +57,7 @@ class SiteFilesTest {
     private static final String KINDS = String.join(
             "|",
             "(log|log-copy)/(\\d{18}\\.jsonl|head\\.seal|last-publication\\.json)",
-            "marks/(served-jobs-up-to|fence|ledger-progress|log-kept-from\\.json|served-jobs/\\w+/\\w+)",
+            "marks/(served-jobs-up-to|fence|holders|ledger-progress|log-kept-from\\.json|served-jobs/\\w+/\\w+)",
             "marks/store/(publications|history)\\.json",
             "marks/store/archive/\\w+\\.(table|rows|segments|schema)",
             "state/store/remembered/\\w+\\.(rows|segments)",

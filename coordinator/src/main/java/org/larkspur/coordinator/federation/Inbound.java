@@ -11,6 +11,7 @@ import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.Identifiers;
@@ -121,7 +122,10 @@ final class Inbound implements Link.Listener {
                         reply.getOpened().getNextStep(),
                         reply.getOpened().getHeldList().stream()
                                 .map(Identifiers::decode)
-                                .collect(Collectors.toSet())))
+                                .collect(Collectors.toSet()),
+                        reply.getOpened().getLeftOutList().stream()
+                                .map(SiteId::new)
+                                .toList()))
                 .orElseThrow(() -> new IllegalArgumentException("a pin of a version that was not announced"));
     }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.catalog.Withheld;
 import org.larkspur.algebra.id.DataVersion;
@@ -154,7 +155,7 @@ final class LeaderHandoff {
     }
 
     /** Writes what has changed, unless the last writes are still under way. */
-    synchronized void keepCurrent(long term) {
+    synchronized void keepCurrent(long term, Predicate<Member> mayRecord) {
         if (!writing.isDone()) {
             return;
         }
@@ -171,7 +172,7 @@ final class LeaderHandoff {
             puts.add(register.put(FOUNDED, lastLoss));
         }
         for (Member member : members) {
-            member.toRecord().ifPresent(news -> {
+            member.toRecord().filter(_ -> mayRecord.test(member)).ifPresent(news -> {
                 if (!Recorded.of(news).equals(recorded.put(member.site(), Recorded.of(news)))) {
                     puts.add(record(member, news, lastLoss));
                 }

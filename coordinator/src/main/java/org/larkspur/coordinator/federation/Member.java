@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.id.AttemptId;
@@ -26,6 +28,7 @@ import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.DictionaryMirror;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.codec.LedgerProgress;
+import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.link.Link;
 import org.larkspur.protocol.link.LinkKind;
@@ -39,6 +42,16 @@ final class Member {
     private record ClockOffset(long term, long nanos) {}
 
     private record Inquiry(long askedAt, CompletableFuture<Void> settled) {}
+
+    /**
+     * What the site is known to hold, or to propose.
+     *
+     * @param isFirstHand whether the site has told this leader so
+     */
+    record Claim(Set<DatasetName> datasets, boolean isFirstHand, long proposal, Set<DatasetName> proposed) {}
+
+    /** @param awaited the site that the proposal waits for, if any */
+    private record Decision(long proposal, Optional<SiteId> awaited) {}
 
     private final SiteId site;
     private final AwakeClock clock;
@@ -77,6 +90,10 @@ final class Member {
     private OptionalLong anchorSentAt = OptionalLong.empty();
 
     private long lastSentAt = Long.MIN_VALUE;
+    private Decision decision = new Decision(0, Optional.empty());
+
+    /** The revision of the {@link DatasetHolders} that the site has stored, as it has said on this link. */
+    private volatile long holdersStored;
 
     Member(SiteId site, AwakeClock clock) {
         this.site = site;
@@ -123,9 +140,33 @@ final class Member {
 
     /** Whether it may hold one of the datasets though its announcement shows none, so that a job must hear more before it leaves the site out. */
     synchronized boolean mayHoldAnyOf(Set<DatasetName> datasets) {
-        return !holdsAnyOf(datasets)
-                && Stream.concat(announcement.stream(), recorded.filter(_ -> !checked).stream())
-                        .anyMatch(said -> said.namesAnyOf(datasets) || said.proposesAnyOf(datasets));
+        return !holdsAnyOf(datasets) && datasetsClaimed().anyMatch(datasets::contains);
+    }
+
+    synchronized Claim claim() {
+        PublicationState publication =
+                announcement.map(Announcement::publication).orElse(PublicationState.UNSTATED);
+        return new Claim(
+                datasetsClaimed().collect(Collectors.toSet()),
+                checked,
+                publication.proposal(),
+                Set.copyOf(publication.proposed()));
+    }
+
+    private Stream<DatasetName> datasetsClaimed() {
+        return Stream.concat(announcement.stream(), recorded.filter(_ -> !checked).stream())
+                .flatMap(Announcement::datasets);
+    }
+
+    long holdersStored() {
+        return holdersStored;
+    }
+
+    /** @return whether that is news */
+    synchronized boolean decideProposal(long proposal, Optional<SiteId> awaited) {
+        Decision before = decision;
+        decision = new Decision(proposal, awaited);
+        return !decision.equals(before);
     }
 
     synchronized boolean isRecorded() {
@@ -157,6 +198,7 @@ final class Member {
         Wire.Beat.Builder greeting = Wire.Beat.newBuilder().setTerm(termHere(term));
         if (kind == LinkKind.MAIN) {
             session = Optional.empty();
+            holdersStored = 0;
             sendAnchor(greeting);
         } else {
             beat(kind, greeting);
@@ -222,9 +264,15 @@ final class Member {
     }
 
     private Wire.Beat.Builder confirming(Wire.Beat.Builder beat) {
-        recorded.ifPresent(
-                durable -> beat.setRecordedPublication(durable.publication().number())
-                        .setRecordedProposal(durable.publication().proposal()));
+        recorded.map(Announcement::publication).ifPresent(durable -> {
+            beat.setRecordedPublication(durable.number());
+            if (decision.proposal() == durable.proposal()) {
+                decision.awaited()
+                        .ifPresentOrElse(
+                                holder -> beat.setProposalAwaits(holder.name()),
+                                () -> beat.setRecordedProposal(durable.proposal()));
+            }
+        });
         return beat;
     }
 
@@ -247,6 +295,7 @@ final class Member {
             lastEcho = heartbeat.getEcho();
             measurements.record(heartbeat, clock.nanos() - lastEcho);
         }
+        holdersStored = heartbeat.getHoldersStored();
         if (heartbeat.hasLastLeader()) {
             Wire.LeaderTime told = heartbeat.getLastLeader();
             lastLeader = Optional.of(new ClockOffset(told.getTerm(), told.getNanos() - clock.nanos()));
@@ -310,13 +359,22 @@ final class Member {
         settle(inquiry -> clock.hasPassed(INQUIRY, inquiry.askedAt()));
     }
 
-    synchronized void renew(long term, LedgerProgress progress, Map<AttemptId, Optional<DataVersion>> leases) {
+    /** @param holders is asked under this lock, so that no older list follows a newer one */
+    synchronized void renew(
+            long term,
+            LedgerProgress progress,
+            Supplier<Optional<Wire.Holders>> holders,
+            Map<AttemptId, Optional<DataVersion>> leases) {
         if (session.isPresent()) {
             Wire.Beat.Builder beat =
                     Wire.Beat.newBuilder().setTerm(termHere(term)).setNamesAll(true);
             leases.forEach((attempt, version) -> beat.addLeases(Identifiers.encode(attempt))
                     .addVersions(version.map(DataVersion::name).orElse("")));
-            beat(LinkKind.MAIN, term == Hub.FOLLOWING ? beat : confirming(beat.setLedger(progress.encode())));
+            if (term != Hub.FOLLOWING) {
+                confirming(beat).setLedger(progress.encode());
+                holders.get().ifPresent(beat::setHolders);
+            }
+            beat(LinkKind.MAIN, beat);
         } else {
             // A long announcement may be on its way, and the site must not take this link for dead meanwhile.
             beat(LinkKind.MAIN, Wire.Beat.newBuilder());

@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.federation;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -27,6 +28,7 @@ final class Pinning {
     private final Set<DatasetName> datasets;
     private final Wire.Open request;
     private final Map<SiteId, Set<Lineage>> valuesHeld = new TreeMap<>();
+    private final Set<SiteId> leftOut = new TreeSet<>();
     private long stepsSeen;
 
     Pinning(Hub hub, RoundTrips trips, Submission submission, Set<DatasetName> datasets) {
@@ -59,6 +61,7 @@ final class Pinning {
                     .repeats()
                     .versions()
                     .forEach((site, name) -> versions.put(new SiteId(site), new DataVersion(name)));
+            hub.awaitSites(trips, () -> hub.holders().unheardAmong(versions.keySet()));
             return pinAgain(versions);
         }
         hub.awaitAnnouncements(submission.sites());
@@ -109,7 +112,7 @@ final class Pinning {
     }
 
     private Set<SiteId> holders() throws InterruptedException {
-        hub.awaitHolders(trips, submission.sites(), datasets);
+        hub.awaitSites(trips, () -> hub.holders().inDoubt(submission.sites(), datasets, leftOut));
         return hub.members().stream()
                 .filter(member -> submission.includes(member.site()) && member.holdsAnyOf(datasets))
                 .map(Member::site)
@@ -120,12 +123,20 @@ final class Pinning {
             throws InterruptedException {
         SortedMap<SiteId, Announcement> pinned = new TreeMap<>();
         if (!sites.isEmpty()) {
-            Wire.Open open = requestTo(sites);
+            // A site that has just announced itself must be on the lists that go with the request.
+            hub.holders().revise();
+            Wire.Open open =
+                    requestTo(sites, resumed.isEmpty() && submission.sites().isEmpty());
             trips.make(sites, (site, stamp, _, _) -> message(open, site, stamp, resumed.get(site)))
                     .outcomes()
                     .forEach((site, outcome) -> {
                         switch (outcome) {
-                            case SiteReply.Opened(Announcement announcement, long nextStep, Set<Lineage> held) -> {
+                            case SiteReply.Opened(
+                                    Announcement announcement,
+                                    long nextStep,
+                                    Set<Lineage> held,
+                                    List<SiteId> others) -> {
+                                leftOut.addAll(others);
                                 valuesHeld.put(site, held);
                                 pinned.put(site, announcement);
                                 trips.pinned(site, announcement.version());
@@ -146,8 +157,8 @@ final class Pinning {
     }
 
     /** Each site logs who is in the attempt, and may demand that enough others hold the same datasets. */
-    private Wire.Open requestTo(Set<SiteId> sites) {
-        Wire.Open.Builder open = request.toBuilder();
+    private Wire.Open requestTo(Set<SiteId> sites, boolean onAllHolders) {
+        Wire.Open.Builder open = request.toBuilder().setOnAllHolders(onAllHolders);
         sites.forEach(site -> open.addSites(site.name()));
         for (DatasetName dataset : datasets) {
             Map<Boolean, Long> holders = hub.members().stream()
@@ -165,9 +176,10 @@ final class Pinning {
 
     /** @param resumed null unless the attempt has a version at the site already */
     private ByteString message(Wire.Open open, SiteId site, Wire.Stamp stamp, DataVersion resumed) {
+        Wire.Open.Builder own = open.toBuilder();
+        hub.holders().newsFor(hub.member(site)).ifPresent(own::setHolders);
         return Wire.ToSite.newBuilder()
-                .setOpen(open.toBuilder()
-                        .setTerm(trips.termAt(site))
+                .setOpen(own.setTerm(trips.termAt(site))
                         .setLedger(hub.progressFor(site).encode())
                         .setStamp(stamp)
                         .setResumedVersion(resumed == null ? "" : resumed.name()))

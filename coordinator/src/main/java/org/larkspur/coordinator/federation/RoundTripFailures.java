@@ -31,6 +31,15 @@ final class RoundTripFailures {
                 "Submit the job again when the site has connected. " + Submission.howToLeaveOut(site.name()));
     }
 
+    static LarkspurException unlistedHolder(SiteId site) {
+        return new LarkspurException(
+                ErrorCode.SITE_UNREACHABLE,
+                "the other sites know that " + site
+                        + " holds a part of this job's data, but the coordinators do not list it",
+                "Ask the consortium's operator to add it to \"sites\", or to run: larkspur operator remove-site %s. %s"
+                        .formatted(site, Submission.howToLeaveOut(site.name())));
+    }
+
     static InterruptedException deposed() {
         return new InterruptedException("the attempt was abandoned, or this coordinator no longer leads");
     }

@@ -35,6 +35,10 @@ public final class SiteMembership {
         return announced.stream().filter(site -> !hasLeft(site)).collect(Collectors.toSet());
     }
 
+    Set<SiteId> removed() {
+        return entries.keySet().stream().filter(this::hasLeft).collect(Collectors.toSet());
+    }
+
     /** Whether it is a member, or ever was. */
     public boolean knows(SiteId site) {
         return announced.contains(site) || entries.containsKey(site);

@@ -18,6 +18,11 @@ public interface SiteRegister {
     /** Does not block. The future completes once the value is durable. */
     CompletableFuture<Void> put(String key, byte[] value);
 
+    /** Whether the site has yet to say that it has seen no later ledger than this one. Does not block. */
+    default boolean awaitsWordOf(SiteId site) {
+        return false;
+    }
+
     /** What the leader has been told is durable, for the site to remember in place of what it does, or else none. Does not block. */
     default LedgerProgress progressFor(SiteId site) {
         return LedgerProgress.NONE;

@@ -17,8 +17,11 @@ import org.larkspur.protocol.codec.Announcement;
 record SiteReply(SiteId site, Stamp stamp, Outcome outcome, int bytes) {
     sealed interface Outcome {}
 
-    /** @param nextStep one more than the last step of the attempt that the site remembers */
-    record Opened(Announcement pinned, long nextStep, Set<Lineage> held) implements Outcome {}
+    /**
+     * @param nextStep one more than the last step of the attempt that the site remembers
+     * @param leftOut the holders on the site's lists that are not in the attempt
+     */
+    record Opened(Announcement pinned, long nextStep, Set<Lineage> held, List<SiteId> leftOut) implements Outcome {}
 
     /** @param reused the sides of the masked products that the site confirmed */
     record Answered(DataVersion version, List<Answer> answers, List<Wire.Hash> reused) implements Outcome {}

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +24,17 @@ import org.larkspur.protocol.disk.PrivateFolder;
 
 /** Copies a ledger to a folder while its coordinator runs, and back while it does not. The folder holds a database and its files. */
 public final class Backup {
-    /** Of the answer to {@link PeerCall#PROMISED} from a coordinator whose ledger the sites have refused. */
-    static final int BYTES_OF_A_REFUSAL = 1;
-
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
     private static final int MOST_LOOKS = 150;
+
+    /** A coordinator that has just started hears the sites within moments. */
+    private static final int MOST_LOOKS_FOR_SITES = 30;
+
+    /** Why a coordinator cannot say that its ledger is the latest. */
+    enum Doubt {
+        REFUSED,
+        SITES_UNHEARD
+    }
 
     /** @param damaged the jobs of which a piece could not be read; all else of them was copied */
     public record Summary(long jobs, long bytes, List<JobId> damaged) {}
@@ -40,6 +47,9 @@ public final class Backup {
             super(reason);
         }
     }
+
+    /** @param awaitSites whether some coordinator withholds its mark until it has heard every site */
+    private record Promises(List<Position> marks, boolean awaitSites) {}
 
     private final Path source;
     private final LedgerFolder sourceFolder;
@@ -143,16 +153,31 @@ public final class Backup {
      * An acknowledged entry is under the marks of a majority, and so under one of any majority's. Only a coordinator that
      * runs, and knows that its mark is neither lost nor old, counts towards that majority.
      */
-    private static TermIndex lastPromised(LedgerConfig config) throws IOException {
-        if (SiteWitnesses.haveRefused(config.stateDir())) {
-            throw refusedAt(config.name());
+    private static TermIndex lastPromised(LedgerConfig config) throws IOException, InterruptedException {
+        for (int looks = 0; ; looks++) {
+            if (SiteWitnesses.haveRefused(config.stateDir())) {
+                throw refusedAt(config.name());
+            }
+            Promises promises = config.isAlone() ? ownPromise(config) : askForPromises(config);
+            if (2 * promises.marks().size() > config.members().size()) {
+                return promises.marks().stream()
+                        .reduce(Position.START, Position::orLater)
+                        .lastEntry();
+            } else if (!promises.awaitSites()) {
+                throw new MayBeBehind(
+                        "too few coordinators answer, and know what they have stored, to tell whether this ledger is up to date");
+            } else if (looks == MOST_LOOKS_FOR_SITES) {
+                throw new MayBeBehind(
+                        "some site may have seen a later ledger: not every site has connected since the coordinators started, or they are stopped");
+            }
+            Thread.sleep(BETWEEN_LOOKS);
         }
-        List<Position> marks = config.isAlone() ? markOf(config).stream().toList() : askForPromises(config);
-        if (2 * marks.size() <= config.members().size()) {
-            throw new MayBeBehind(
-                    "too few coordinators answer, and know what they have stored, to tell whether this ledger is up to date");
-        }
-        return marks.stream().reduce(Position.START, Position::orLater).lastEntry();
+    }
+
+    private static Promises ownPromise(LedgerConfig config) throws IOException {
+        return SitesHeardLock.isHeld(config.stateDir())
+                ? new Promises(markOf(config).stream().toList(), false)
+                : new Promises(List.of(), true);
     }
 
     private static MayBeBehind refusedAt(String coordinator) {
@@ -160,7 +185,7 @@ public final class Backup {
                 "the sites have seen a later ledger than that of %s, whose log says what to do".formatted(coordinator));
     }
 
-    private static List<Position> askForPromises(LedgerConfig config) throws MayBeBehind {
+    private static Promises askForPromises(LedgerConfig config) throws MayBeBehind {
         Map<String, InetSocketAddress> members = new HashMap<>(config.peers());
         members.put(
                 config.name(),
@@ -170,13 +195,13 @@ public final class Backup {
                                 config.address().getPort())
                         : config.address());
         List<Position> promises = new ArrayList<>();
-        List<String> refused = new ArrayList<>();
+        Map<Doubt, String> doubts = new EnumMap<>(Doubt.class);
         members.forEach((name, address) -> {
             try (PeerClient client =
                     new PeerClient(name, address, config.credentials().sslContext(), new ProtocolVersion())) {
                 byte[] answer = client.call(PeerCall.PROMISED, new byte[0]);
-                if (answer.length == BYTES_OF_A_REFUSAL) {
-                    refused.add(name);
+                if (answer.length == 1) {
+                    doubts.put(Doubt.values()[answer[0]], name);
                 } else if (answer.length > 0) {
                     promises.add(Position.read(ByteBuffer.wrap(answer)));
                 }
@@ -184,10 +209,10 @@ public final class Backup {
                 // The others may be enough.
             }
         });
-        if (!refused.isEmpty()) {
-            throw refusedAt(refused.getFirst());
+        if (doubts.containsKey(Doubt.REFUSED)) {
+            throw refusedAt(doubts.get(Doubt.REFUSED));
         }
-        return promises;
+        return new Promises(promises, !doubts.isEmpty());
     }
 
     private static Optional<Position> markOf(LedgerConfig config) throws IOException {

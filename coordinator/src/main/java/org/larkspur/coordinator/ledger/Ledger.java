@@ -38,9 +38,10 @@ public final class Ledger implements Closeable {
     private final LedgerConfig config;
     private final SiteWitnesses witnesses;
     private final NewHistory newHistory;
+    private final SitesHeardLock sitesHeard;
     private Thread watcher;
     private long startedAt;
-    private boolean isCurrent;
+    private volatile boolean isCurrent;
     private volatile boolean closed;
     private volatile LeaderTerm leaderTerm;
     private volatile Supplier<Map<SiteId, Optional<SiteReport>>> reports = Map::of;
@@ -52,7 +53,8 @@ public final class Ledger implements Closeable {
         this.config = config;
         witnesses = new SiteWitnesses(config.stateDir());
         replica = new Replica(config);
-        replica.rpc().warnBackupsWhile(() -> SiteWitnesses.haveRefused(config.stateDir()));
+        replica.rpc().warnBackupsBy(this::doubtForBackups);
+        sitesHeard = replica.own(new SitesHeardLock(config.stateDir()));
         newHistory = new NewHistory(replica);
     }
 
@@ -375,6 +377,28 @@ public final class Ledger implements Closeable {
         }
     }
 
+    /** Why no backup may count on this coordinator's word that it has all that was acknowledged. */
+    private Optional<Backup.Doubt> doubtForBackups() throws IOException {
+        if (SiteWitnesses.haveRefused(config.stateDir())) {
+            return Optional.of(Backup.Doubt.REFUSED);
+        }
+        return hasHeardAllSites(UnheardSites.in(table())) ? Optional.empty() : Optional.of(Backup.Doubt.SITES_UNHEARD);
+    }
+
+    private boolean hasHeardAllSites(UnheardSites stored) {
+        return isCurrent
+                && (stored.questions().isEmpty()
+                        || !stored.includesAnyOf(reports.get().keySet()));
+    }
+
+    private void tellBackups() throws IOException {
+        if (config.isAlone() && hasHeardAllSites(unheard)) {
+            sitesHeard.hold();
+        } else {
+            sitesHeard.close();
+        }
+    }
+
     /** That leader has had the sites' word. */
     private boolean followsALeaderThatServes() {
         DivisionInfo raft = replica.info();
@@ -411,6 +435,7 @@ public final class Ledger implements Closeable {
             held.startComparison();
             var _ = held.submit(HistoryLoss.asKnownTo(table()));
             var _ = held.submit(new Command.Put(LastBeginning.KEY, new LastBeginning(raftTerm, 0).encode()));
+            tellBackups();
             leadership.lead(held);
             leaderTerm = held;
             witnesses.open();
@@ -427,6 +452,7 @@ public final class Ledger implements Closeable {
                 }
                 held.keepTime(System.nanoTime());
                 hearLateSites(held);
+                tellBackups();
             }
         } finally {
             leaderTerm = null;

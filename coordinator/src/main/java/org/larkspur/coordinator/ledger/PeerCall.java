@@ -26,7 +26,7 @@ enum PeerCall {
     IMPORT,
     /** For how long the peer keeps an ended job. */
     RETENTION,
-    /** For the {@link Position} that the peer has promised. No bytes if it cannot tell, and one if the sites have refused its ledger. */
+    /** For the {@link Position} that the peer has promised. No bytes if it cannot tell, and one for a {@link Backup.Doubt}. */
     PROMISED,
     /** For what the peer could do as leader: see {@link Succession}. */
     CANDIDACY,

@@ -46,6 +46,10 @@ final class PeerRpc implements RaftServerRpc {
         byte[] run() throws IOException, InterruptedException;
     }
 
+    interface Doubts {
+        Optional<Backup.Doubt> get() throws IOException;
+    }
+
     private final RaftServer server;
     private final Map<String, PeerClient> clients;
     private final Map<String, PeerHighWaterMark> peerMarks;
@@ -63,7 +67,7 @@ final class PeerRpc implements RaftServerRpc {
     private final BooleanSupplier silent;
     private volatile LongPredicate isReplacedBy = _ -> true;
     private volatile long resistedTerm;
-    private volatile BooleanSupplier isRefused = () -> false;
+    private volatile Doubts doubts = () -> Optional.of(Backup.Doubt.SITES_UNHEARD);
 
     /** @param silent while it holds, every call to a peer fails, as if the links were cut */
     PeerRpc(
@@ -95,8 +99,8 @@ final class PeerRpc implements RaftServerRpc {
         isReplacedBy = replaces;
     }
 
-    void warnBackupsWhile(BooleanSupplier refusedBySites) {
-        isRefused = refusedBySites;
+    void warnBackupsBy(Doubts own) {
+        doubts = own;
     }
 
     Scrubber scrubber() {
@@ -294,9 +298,10 @@ final class PeerRpc implements RaftServerRpc {
         }
     }
 
-    private byte[] promised() {
-        if (isRefused.getAsBoolean()) {
-            return new byte[Backup.BYTES_OF_A_REFUSAL];
+    private byte[] promised() throws IOException {
+        Optional<Backup.Doubt> doubt = doubts.get();
+        if (doubt.isPresent()) {
+            return new byte[] {(byte) doubt.get().ordinal()};
         }
         return recoveryGuard
                 .promised()

@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,10 @@ record UnheardSites(Map<String, Question> questions) {
 
     boolean includes(SiteId site) {
         return questions.containsKey(site.name());
+    }
+
+    boolean includesAnyOf(Collection<SiteId> sites) {
+        return sites.stream().anyMatch(this::includes);
     }
 
     /** Those that have turned out to know of a later ledger. */

@@ -35,7 +35,7 @@ class EveryFileTest {
     private static final Pattern KNOWN = Pattern.compile(String.join(
                     "|",
                     "mark(/(ledger\\.mark|ledger\\.members|coordinator-\\d\\.witnessed(\\.draft)?))?",
-                    "state(/backup\\.lock|/ledger)?",
+                    "state(/(backup|sites-heard)\\.lock|/ledger)?",
                     "state/ledger/(spare/)?files(/\\p{XDigit}{64})?",
                     "state/ledger/(spare|GROUP/sm)(/ledger\\.db(-wal|-shm)?)?",
                     "state/ledger/GROUP(/in_use\\.lock)?",

@@ -88,6 +88,37 @@ class OldLedgerTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aBackupIsNotCalledWholeWhileASiteIsUnheard(int count) throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, count)) {
+            cluster.leader().ada().complete(1, 1);
+            Optional<SiteReport> north = saw(cluster.lastTerm.progress());
+            completeAJobAndPutBack(cluster);
+            assertNoBackup(cluster.nodes.getFirst(), "");
+
+            cluster.reports = Map.of(NORTH, Optional.empty(), SOUTH, Optional.empty());
+            startAll(cluster);
+            assertNoBackup(cluster.leader(), "not every site has connected");
+
+            cluster.reports = Map.of(NORTH, north, SOUTH, Optional.empty());
+            Node leader = NewLedgerTest.serving(cluster);
+            assertNoBackup(leader, "not every site has connected");
+
+            cluster.reports = Map.of(NORTH, north, SOUTH, north);
+            await().until(() -> !leader.ledger.awaitsWordOf(SOUTH));
+            assertThat(Backup.take(leader.config, folder.resolve("backup"), true)
+                            .jobs())
+                    .isOne();
+        }
+    }
+
+    private void assertNoBackup(Node node, String reason) {
+        assertThatThrownBy(() -> Backup.take(node.config, folder.resolve("backup"), true))
+                .isInstanceOf(Backup.MayBeBehind.class)
+                .hasMessageContaining(reason);
+    }
+
     @Test
     void consentAfterTheElectionOutranksTheLedgerThatWasGivenUpAndCountsOnce() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 3)) {

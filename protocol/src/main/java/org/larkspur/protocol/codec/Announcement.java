@@ -190,8 +190,9 @@ public record Announcement(
         return namesOf(holdings, withheld).anyMatch(datasets::contains);
     }
 
-    public boolean proposesAnyOf(Set<DatasetName> datasets) {
-        return publication.proposed().stream().anyMatch(datasets::contains);
+    /** Those that it holds, withholds or proposes. */
+    public Stream<DatasetName> datasets() {
+        return Stream.concat(namesOf(holdings, withheld), publication.proposed().stream());
     }
 
     public NumberedVersion numbered() {

@@ -24,6 +24,7 @@ final class Heartbeats {
     private Optional<Wire.Beat> unanswered = Optional.empty();
     private Optional<Wire.Beat> last = Optional.empty();
     private boolean greeted;
+    private long holdersStored;
     private Status reported = new Status(-1, Wire.Heartbeat.getDefaultInstance());
 
     /** @param linkIsStuck while it holds no heartbeat is sent, since the site cannot deliver its answers */
@@ -32,6 +33,10 @@ final class Heartbeats {
         this.coordinator = coordinator;
         this.site = site;
         this.outbox = outbox;
+    }
+
+    synchronized void storedHolders(long revision) {
+        holdersStored = revision;
     }
 
     /** For when the next beat waits behind a long request. */
@@ -77,9 +82,10 @@ final class Heartbeats {
         }
     }
 
-    private static Wire.Heartbeat figures(long fence, ScanGauges gauges) {
+    private Wire.Heartbeat figures(long fence, ScanGauges gauges) {
         return Wire.Heartbeat.newBuilder()
                 .setFence(fence)
+                .setHoldersStored(holdersStored)
                 .setScanBytesPerSecond(gauges.scanBytesPerSecond())
                 .setFlopsPerSecond(gauges.flopsPerSecond())
                 .setMemoryBytes(gauges.rowMemoryBudgetBytes())

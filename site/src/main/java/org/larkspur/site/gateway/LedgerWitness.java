@@ -8,14 +8,16 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.larkspur.algebra.Checksum;
 import org.larkspur.protocol.codec.LedgerProgress;
+import org.larkspur.protocol.disk.Durable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Remembers how far the leader's ledger has come, to tell a coordinator that starts. The file is written in the background and never
- * synced: a site that knows too little only leaves the matter to the other sites.
+ * Remembers how far the leader's ledger has come, to tell a coordinator that starts. A job opens only once its acceptance is
+ * on disk here, so a ledger that has forgotten the job cannot run it again. One sync covers all that was heard during the last.
  */
 final class LedgerWitness implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LedgerWitness.class);
@@ -24,8 +26,9 @@ final class LedgerWitness implements AutoCloseable {
 
     private final Path file;
     private LedgerProgress progress = LedgerProgress.NONE;
-    private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Boolean> written = CompletableFuture.completedFuture(true);
     private boolean writeWaits;
+    private boolean nameIsDurable;
     private boolean failing;
     private boolean closed;
 
@@ -34,6 +37,8 @@ final class LedgerWitness implements AutoCloseable {
         try {
             if (Files.exists(file)) {
                 progress = decode(Arrays.copyOf(Files.readAllBytes(file), BYTES));
+                // A process that was killed may have left it in the page cache only.
+                written = CompletableFuture.completedFuture(false);
             }
         } catch (IOException e) {
             LOG.warn("{} is of no use until a leader has been heard: {}", file, e.getMessage());
@@ -50,24 +55,37 @@ final class LedgerWitness implements AutoCloseable {
             return;
         }
         progress = said;
-        if (!writeWaits) {
-            writeWaits = true;
-            written = written.thenRunAsync(this::write, Thread::startVirtualThread);
+        writeSoon();
+    }
+
+    /** Gives a call that waits until what has been heard so far is on disk, and says whether it is. */
+    synchronized BooleanSupplier storing() {
+        if (!closed && !written.getNow(true)) {
+            writeSoon();
         }
+        return written::join;
     }
 
     /** Waits for the last write, unless the disk has stalled. */
     @Override
     public void close() {
-        CompletableFuture<Void> last;
+        CompletableFuture<Boolean> last;
         synchronized (this) {
             closed = true;
             last = written;
         }
-        last.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
+        last.copy().completeOnTimeout(false, 1, TimeUnit.SECONDS).join();
     }
 
-    private void write() {
+    private void writeSoon() {
+        if (!writeWaits) {
+            writeWaits = true;
+            written = written.thenApplyAsync(_ -> write(), Thread::startVirtualThread);
+        }
+    }
+
+    /** The file is far smaller than a sector, so it is overwritten in place. */
+    private boolean write() {
         byte[] content;
         synchronized (this) {
             writeWaits = false;
@@ -75,13 +93,19 @@ final class LedgerWitness implements AutoCloseable {
         }
         try {
             Files.write(file, content, StandardOpenOption.CREATE);
+            Durable.sync(file);
+            if (!nameIsDurable) {
+                Durable.sync(file.getParent());
+                nameIsDurable = true;
+            }
             failing = false;
         } catch (IOException e) {
             if (!failing) {
-                LOG.warn("{} cannot be brought up to date for now: {}", file, e.toString());
+                LOG.error("No job opens here until {} can be written: {}", file, e.toString());
             }
             failing = true;
         }
+        return !failing;
     }
 
     private static byte[] encode(LedgerProgress value) {

@@ -75,6 +75,19 @@ final class Outbox {
         });
     }
 
+    /** The message also waits for another write, which is under way beside the log's. If that fails, the session ends. */
+    void postOnce(BooleanSupplier awaitWrite, OutgoingMessage outgoing) {
+        activity.incrementAndGet();
+        logThen(outgoing, message -> {
+            activity.incrementAndGet();
+            if (awaitWrite.getAsBoolean()) {
+                transmit(outgoing.linkKind(), message);
+            } else {
+                close();
+            }
+        });
+    }
+
     boolean holdsARevokedReply() {
         return queued.entrySet().stream()
                 .anyMatch(link -> link.getValue().anyIsRevoked(links.get(link.getKey())::backlog));

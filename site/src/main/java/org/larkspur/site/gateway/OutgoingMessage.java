@@ -14,6 +14,7 @@ import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.Verdict;
@@ -69,9 +70,11 @@ final class OutgoingMessage {
             Optional<CatalogAnnouncement> unannounced,
             long nextStep,
             Set<Lineage> held,
+            Set<SiteId> leftOut,
             LogHead head) {
         Wire.Opened.Builder opened = Wire.Opened.newBuilder().setNextStep(nextStep);
         held.forEach(value -> opened.addHeld(Identifiers.encode(value)));
+        leftOut.forEach(holder -> opened.addLeftOut(holder.name()));
         unannounced.ifPresent(announcement -> opened.setPinned(
                 announcement.announced(head, PublicationState.UNSTATED).encode()));
         byte[] reply = bytesOf(

@@ -183,8 +183,10 @@ final class Session {
         }
         attempts.renew(beat.getTerm(), running, versions, beat.getNamesAll());
         witness(beat.getTerm(), beat.getLedger());
+        storeHolders(beat.getTerm(), beat.getHolders());
         if (beat.getRecordedPublication() > 0) {
             site.recordedByALeader(beat.getRecordedPublication(), beat.getRecordedProposal());
+            site.proposalAwaits(beat.getProposalAwaits());
         }
         admitted = true;
         leads = beat.getTerm() > 0;
@@ -197,6 +199,17 @@ final class Session {
         if (term >= attempts.fence()) {
             site.ledger().hear(LedgerProgress.decode(progress));
         }
+    }
+
+    /** @return false if the disk did not take them */
+    private boolean storeHolders(long term, Wire.Holders news) {
+        if (news.getRevision() > 0 && term >= attempts.fence()) {
+            if (!site.holders().store(news)) {
+                return false;
+            }
+            heartbeats.storedHolders(news.getRevision());
+        }
+        return true;
     }
 
     private synchronized void announce() {
@@ -218,6 +231,10 @@ final class Session {
 
     private void open(Wire.Open open) {
         witness(open.getTerm(), open.getLedger());
+        if (!storeHolders(open.getTerm(), open.getHolders())) {
+            close();
+            return;
+        }
         Stamp stamp = Identifiers.decode(open.getStamp());
         Purpose purpose;
         Set<DatasetName> datasets;
@@ -271,7 +288,8 @@ final class Session {
                                     version,
                                     grant.lease().policy()),
                             script,
-                            grant.lease());
+                            grant.lease(),
+                            open.getOnAllHolders() ? site.holders().leftOutBy(sites, datasets) : Set.of());
                 });
     }
 
@@ -284,7 +302,7 @@ final class Session {
                         .satisfies(attempts.policy()));
     }
 
-    private synchronized void opened(Purpose purpose, OpenedScript script, Lease lease) {
+    private synchronized void opened(Purpose purpose, OpenedScript script, Lease lease, Set<SiteId> leftOut) {
         CatalogAnnouncement pinned = announcementOf(lease.snapshot());
         Optional<CatalogAnnouncement> believed = announced
                 .filter(last -> last.version().equals(pinned.version()))
@@ -295,14 +313,17 @@ final class Session {
             news = Optional.of(pinned);
             older.add(pinned.version(), pinned.outline());
         }
-        outbox.post(OutgoingMessage.opened(
-                coordinator,
-                purpose,
-                script,
-                news,
-                lease.nextStep(),
-                site.valuesHeldFor(purpose.stamp().attempt()),
-                site.logHead()));
+        outbox.postOnce(
+                site.ledger().storing(),
+                OutgoingMessage.opened(
+                        coordinator,
+                        purpose,
+                        script,
+                        news,
+                        lease.nextStep(),
+                        site.valuesHeldFor(purpose.stamp().attempt()),
+                        leftOut,
+                        site.logHead()));
     }
 
     /** Listens to one link, and watches it in both directions. */

@@ -36,6 +36,7 @@ final class SiteStatus {
     private final ProvisionalStore provisional;
 
     private final LedgerWitness ledger;
+    private final HolderLists holders;
     private final LastLeaderClock lastLeader;
     private volatile boolean rolledBack;
 
@@ -46,6 +47,7 @@ final class SiteStatus {
             MissingLine missing,
             ProvisionalStore provisional,
             LedgerWitness ledger,
+            HolderLists holders,
             LastLeaderClock lastLeader)
             throws IOException {
         this.store = store;
@@ -54,6 +56,7 @@ final class SiteStatus {
         this.missing = missing;
         this.provisional = provisional;
         this.ledger = ledger;
+        this.holders = holders;
         this.lastLeader = lastLeader;
         log.watchOrigin(provisional);
         missing.read().ifPresent(line -> checkAnchor("a coordinator", line));
@@ -83,6 +86,14 @@ final class SiteStatus {
 
     LedgerWitness ledger() {
         return ledger;
+    }
+
+    HolderLists holders() {
+        return holders;
+    }
+
+    void proposalAwaits(String holder) {
+        store.ledger().awaits(holder);
     }
 
     LastLeaderClock lastLeader() {

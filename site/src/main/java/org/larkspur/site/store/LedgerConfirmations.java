@@ -15,7 +15,7 @@ import org.larkspur.protocol.codec.PublicationState;
 
 /**
  * What the coordinators' ledger is known to have of the site's publications. A job waits only for the sites that the ledger shows to hold
- * its datasets, so the site proposes a new dataset first, and serves it only once the ledger has the proposal.
+ * its datasets, so the site proposes a new dataset first, and serves it only once the ledger and the other holders have the proposal.
  */
 public final class LedgerConfirmations {
     private final List<Runnable> announcers = new CopyOnWriteArrayList<>();
@@ -23,6 +23,7 @@ public final class LedgerConfirmations {
     private long proposal;
     private List<DatasetName> proposed = List.of();
     private long recordedProposal;
+    private String awaited = "";
     private long recordedPublication;
     private boolean linksAreClosed;
 
@@ -43,6 +44,11 @@ public final class LedgerConfirmations {
             recordedProposal = ofProposal;
         }
         notifyAll();
+    }
+
+    /** A leader names the site without which it cannot confirm the proposal. */
+    public synchronized void awaits(String site) {
+        awaited = site;
     }
 
     /** No leader can confirm anything now, so nothing waits for one. */
@@ -68,13 +74,23 @@ public final class LedgerConfirmations {
         synchronized (this) {
             proposal = new SecureRandom().nextLong(1, Long.MAX_VALUE);
             proposed = datasets;
+            awaited = "";
         }
         announce();
         if (!awaitUntil(() -> recordedProposal == proposal, patience.orElseThrow())) {
             requireLinks();
+            requireNoneAwaited();
             throw new ImportException(
                     "nothing was published, since no leading coordinator has confirmed its new datasets %s, and jobs on them could have run without this site's rows. Publish the folder again once the site can reach the coordinators"
                             .formatted(datasets));
+        }
+    }
+
+    private synchronized void requireNoneAwaited() throws ImportException {
+        if (!awaited.isEmpty()) {
+            throw new ImportException(
+                    "nothing was published, since %s has yet to take note that this site will hold %s, and jobs could have run without this site's rows. Publish the folder again once that site is back, or has been removed from the consortium"
+                            .formatted(awaited, proposed));
         }
     }
 

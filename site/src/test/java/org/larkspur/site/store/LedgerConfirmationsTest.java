@@ -19,4 +19,15 @@ class LedgerConfirmationsTest {
         assertThatThrownBy(() -> confirmations.propose(List.of(new DatasetName("cards"))))
                 .hasMessageContaining("the site is stopping or restarting");
     }
+
+    @Test
+    @Timeout(60)
+    void aProposalThatAHolderHasNotStoredNamesThatHolder() {
+        LedgerConfirmations confirmations = new LedgerConfirmations();
+        confirmations.requireWithin(Duration.ZERO);
+        confirmations.announceBy(() -> confirmations.awaits("north"));
+
+        assertThatThrownBy(() -> confirmations.propose(List.of(new DatasetName("cards"))))
+                .hasMessageContaining("nothing was published, since north has yet to");
+    }
 }

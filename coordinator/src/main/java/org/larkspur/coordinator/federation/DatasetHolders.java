@@ -1,0 +1,196 @@
+package org.larkspur.coordinator.federation;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.Wire;
+
+/**
+ * Which sites hold each dataset. The leader tells the holders, and each stores the list. A ledger that was put back may have forgotten a
+ * holder, but any job on that dataset needs one of the others, which then names it. So a site may first publish a dataset only once all
+ * its holders have stored a list that has the newcomer.
+ */
+final class DatasetHolders {
+    /** @param changedIn the revision since which it has had these sites */
+    private record HolderList(SortedSet<SiteId> sites, long changedIn) {}
+
+    /** @param settled the sites of which the leader is sure that they hold nothing else: they have told it so, or were removed */
+    private record Lists(long revision, Map<DatasetName, HolderList> byDataset, Set<SiteId> settled) {}
+
+    private final Roster roster;
+    private final SiteRegister register;
+    private final BooleanSupplier isFounded;
+    private final Set<SiteId> strangers = ConcurrentHashMap.newKeySet();
+    private volatile Set<SiteId> removed = Set.of();
+    private volatile Lists lists = new Lists(0, Map.of(), Set.of());
+
+    DatasetHolders(Roster roster, SiteRegister register, BooleanSupplier isFounded) {
+        this.isFounded = isFounded;
+        this.roster = roster;
+        this.register = register;
+    }
+
+    void takeOver() {
+        Set<SiteId> left = new TreeSet<>(new SiteMembership(register).removed());
+        roster.all().forEach(member -> left.remove(member.site()));
+        removed = left;
+        revise();
+    }
+
+    /**
+     * Revises the lists, and decides whom each proposal waits for.
+     *
+     * @return whether a proposal has moved on, so that the sites should be told at once
+     */
+    synchronized boolean review() {
+        boolean moved = false;
+        for (Map.Entry<Member, Member.Claim> each : revise().entrySet()) {
+            Member.Claim claim = each.getValue();
+            if (claim.proposal() != 0) {
+                moved |= each.getKey().decideProposal(claim.proposal(), awaitedBy(each.getKey(), claim.proposed()));
+            }
+        }
+        return moved;
+    }
+
+    /** The lists that concern the site, unless it has stored them. This takes no lock. */
+    Optional<Wire.Holders> newsFor(Member member) {
+        Lists now = lists;
+        if (member.holdersStored() >= now.revision()) {
+            return Optional.empty();
+        }
+        Wire.Holders.Builder news =
+                Wire.Holders.newBuilder().setRevision(now.revision()).addAllSettled(namesOf(now.settled()));
+        now.byDataset().forEach((dataset, list) -> {
+            if (list.sites().contains(member.site())) {
+                news.addLists(Wire.Holders.OfDataset.newBuilder()
+                        .setDataset(dataset.name())
+                        .addAllSites(namesOf(list.sites())));
+            }
+        });
+        return Optional.of(news.build());
+    }
+
+    /**
+     * A site that a job must hear before it is known, here and to any later leader, which of the named sites hold its datasets.
+     *
+     * @param leftOut those that the job's sites have named as further holders
+     * @throws org.larkspur.algebra.LarkspurException if the ledger knows nothing of one of those
+     */
+    Optional<Member> inDoubt(Set<SiteId> named, Set<DatasetName> datasets, Set<SiteId> leftOut) {
+        leftOut.forEach(this::requireKnown);
+        return mostSilent(roster.among(named).flatMap(member -> {
+            if (!member.holdsAnyOf(datasets)) {
+                boolean isForgotten =
+                        leftOut.contains(member.site()) && !member.claim().isFirstHand();
+                return Stream.of(member).filter(_ -> isForgotten || member.mayHoldAnyOf(datasets));
+            } else if (isNew(member)) {
+                return Stream.of(
+                        unheardRivalOf(member, member.claim().datasets()).orElse(member));
+            }
+            return Stream.of(member).filter(this::isUnheard);
+        }));
+    }
+
+    /** One of these sites that may have seen a later ledger. Until it has said, it is not told of a job's acceptance. */
+    Optional<Member> unheardAmong(Set<SiteId> sites) {
+        return mostSilent(roster.all().stream().filter(member -> sites.contains(member.site()) && isUnheard(member)));
+    }
+
+    /** A new site's first announcement is a first publication too. */
+    boolean mayRecord(Member member) {
+        return !isNew(member)
+                || unheardRivalOf(member, member.claim().datasets()).isEmpty();
+    }
+
+    /** Whether a job has failed here for want of this site, of which the ledger knows nothing. */
+    boolean isMissed(SiteId site) {
+        return strangers.contains(site);
+    }
+
+    private void requireKnown(SiteId holder) {
+        if (roster.among(Set.of(holder)).findAny().isEmpty() && !removed.contains(holder)) {
+            strangers.add(holder);
+            throw RoundTripFailures.unlistedHolder(holder);
+        }
+    }
+
+    private boolean isNew(Member member) {
+        return isFounded.getAsBoolean() && !member.isRecorded();
+    }
+
+    private boolean isUnheard(Member member) {
+        return register.awaitsWordOf(member.site());
+    }
+
+    /** It is the first that would fail a job. */
+    private static Optional<Member> mostSilent(Stream<Member> members) {
+        return members.max(Comparator.comparing(member -> member.silence().length()));
+    }
+
+    /**
+     * A site that may have begun one of the newcomer's datasets under a later ledger than this one. If a dataset has no other holder,
+     * nobody else would know.
+     */
+    private Optional<Member> unheardRivalOf(Member newcomer, Set<DatasetName> datasets) {
+        List<Member> others =
+                roster.all().stream().filter(member -> member != newcomer).toList();
+        return others.stream()
+                .filter(this::isUnheard)
+                .findFirst()
+                .filter(_ -> datasets.stream()
+                        .anyMatch(dataset -> others.stream()
+                                .noneMatch(member -> member.isRecorded() && member.holdsAnyOf(Set.of(dataset)))));
+    }
+
+    private Optional<SiteId> awaitedBy(Member newcomer, Set<DatasetName> proposed) {
+        return proposed.stream()
+                .map(lists.byDataset()::get)
+                .flatMap(list ->
+                        list.sites().stream().filter(site -> roster.get(site).holdersStored() < list.changedIn()))
+                .findFirst()
+                .or(() -> unheardRivalOf(newcomer, proposed).map(Member::site));
+    }
+
+    /** Brings the lists up to date, and returns what they rest on. It takes each member's lock. */
+    synchronized Map<Member, Member.Claim> revise() {
+        Map<Member, Member.Claim> claims = new HashMap<>();
+        roster.all().forEach(member -> claims.put(member, member.claim()));
+        Map<DatasetName, SortedSet<SiteId>> holders = new HashMap<>();
+        Set<SiteId> settled = new TreeSet<>(removed);
+        claims.forEach((member, claim) -> {
+            claim.datasets()
+                    .forEach(dataset -> holders.computeIfAbsent(dataset, _ -> new TreeSet<>())
+                            .add(member.site()));
+            if (claim.isFirstHand()) {
+                settled.add(member.site());
+            }
+        });
+        long next = lists.revision() + 1;
+        Map<DatasetName, HolderList> byDataset = new TreeMap<>();
+        holders.forEach((dataset, sites) -> byDataset.put(
+                dataset,
+                Optional.ofNullable(lists.byDataset().get(dataset))
+                        .filter(before -> before.sites().equals(sites))
+                        .orElse(new HolderList(sites, next))));
+        if (!byDataset.equals(lists.byDataset()) || !settled.equals(lists.settled())) {
+            lists = new Lists(next, byDataset, settled);
+        }
+        return claims;
+    }
+
+    private static List<String> namesOf(Set<SiteId> sites) {
+        return sites.stream().map(SiteId::name).toList();
+    }
+}
