@@ -23,6 +23,7 @@ import org.larkspur.cli.node.SparkProcess;
 import org.larkspur.cli.shaper.ControlPort;
 import org.larkspur.cli.shaper.LinkTraffic;
 import org.larkspur.coordinator.ledger.LedgerConfig;
+import org.larkspur.coordinator.ledger.LedgerFolder;
 import org.larkspur.protocol.disk.PrivateFolder;
 import org.larkspur.site.SiteConfig;
 
@@ -210,13 +211,25 @@ public final class LocalCluster {
         PrivateFolder.forOwner(folder.nodes());
         Files.createDirectories(node.state());
         if (layout.coordinators().contains(name)) {
-            acceptLossIfEmptied(node.state());
+            acceptLossIfEmptied(
+                    node.state(),
+                    layout.coordinators().stream()
+                            .map(each -> folder.node(each).state())
+                            .toList());
         }
         return new Daemon(node).start(commandOf(name));
     }
 
-    /** Here an emptied folder stands for a lost disk, and never for one that has yet to be mounted. */
-    static void acceptLossIfEmptied(Path state) throws IOException {
+    /**
+     * Here an emptied folder stands for a lost disk, and never for one that has yet to be mounted. Nothing is lost while another
+     * coordinator has the ledger.
+     */
+    static void acceptLossIfEmptied(Path state, List<Path> ofAllCoordinators) throws IOException {
+        for (Path each : ofAllCoordinators) {
+            if (!LedgerFolder.list(LedgerFolder.in(each).log(), "log_").isEmpty()) {
+                return;
+            }
+        }
         try (Stream<Path> files = Files.walk(state.toRealPath())) {
             if (files.allMatch(Files::isDirectory)) {
                 Files.createFile(state.resolve(LedgerConfig.ACCEPT_LOSS));

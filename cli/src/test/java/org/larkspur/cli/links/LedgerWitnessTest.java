@@ -75,6 +75,32 @@ class LedgerWitnessTest {
         }
     }
 
+    @Test
+    void aLedgerThatWasGivenUpIsBehindTheSitesThoughItsClockWasAhead(@TempDir Path root) throws Exception {
+        try (Simulation world = new Simulation(root)) {
+            MemoryRegister givenUp = (MemoryRegister) world.register;
+            givenUp.progress = new LedgerProgress(1L << 50, 5);
+            world.hub().lead(givenUp.progress.term());
+            world.started().advance(3);
+            MemoryRegister successor = new MemoryRegister();
+            successor.progress = new LedgerProgress(2, 1);
+            startOn(successor, world);
+            world.hub().lead(2);
+            world.advance(10);
+
+            assertThat(startOn(successor, world)).isEqualTo(successor.progress);
+            assertThat(startOn(givenUp, world).isAfter(givenUp.progress)).isTrue();
+        }
+    }
+
+    /** @return what a site tells the coordinator */
+    private static LedgerProgress startOn(MemoryRegister ledger, Simulation world) {
+        world.register = ledger;
+        world.restart(Simulation.FIRST);
+        world.advance(3);
+        return world.hub().reports().get(world.lender1.id).orElseThrow().progress();
+    }
+
     private static Path progressAt(TestSite site) {
         return site.root.resolve("marks/ledger-progress");
     }

@@ -1,10 +1,15 @@
 package org.larkspur.coordinator.federation;
 
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.ledger.SiteReport;
+import org.larkspur.protocol.codec.LedgerProgress;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,10 +37,32 @@ final class TermOffsets {
     void takeOver(Iterable<Member> members) {
         Map<String, byte[]> entries = register.withPrefix(PREFIX);
         raises.clear();
-        for (Member member : members) {
-            byte[] stored = entries.get(PREFIX + member.site());
-            member.offsetTermsBy(stored == null ? 0 : ByteBuffer.wrap(stored).getLong());
-        }
+        members.forEach(member -> member.offsetTermsBy(offsetIn(entries, member.site())));
+    }
+
+    /** What the site is to remember. A ledger that this one has replaced will find it later than its own, whatever the clocks said. */
+    LedgerProgress progressFor(Member member) {
+        LedgerProgress own = register.progressFor(member.site());
+        return new LedgerProgress(member.termHere(own.term()), own.writes());
+    }
+
+    /** What the sites remember, in this ledger's terms. */
+    Map<SiteId, Optional<SiteReport>> reportsOf(Collection<Member> members) {
+        Map<String, byte[]> entries = register.withPrefix(PREFIX);
+        return members.stream()
+                .collect(Collectors.toMap(
+                        Member::site,
+                        member -> member.report()
+                                .map(said -> new SiteReport(
+                                        said.fence(),
+                                        new LedgerProgress(
+                                                said.progress().term() - offsetIn(entries, member.site()),
+                                                said.progress().writes())))));
+    }
+
+    private static long offsetIn(Map<String, byte[]> entries, SiteId site) {
+        byte[] stored = entries.get(PREFIX + site);
+        return stored == null ? 0 : ByteBuffer.wrap(stored).getLong();
     }
 
     /** @return whether the site has just come to be told a higher term, so that what it ignored must be sent again */
@@ -43,7 +70,8 @@ final class TermOffsets {
         Raise raise = raises.get(member.site());
         if (raise == null) {
             long fence = member.foreignFence();
-            if (fence > member.termHere(term) && fence < HIGHEST_FENCE) {
+            // A site that has yet to be compared with the ledger may have followed a later one.
+            if (fence > member.termHere(term) && fence < HIGHEST_FENCE && !register.awaitsWordOf(member.site())) {
                 long offset = fence + 1 - term;
                 byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(offset).array();
                 raises.put(member.site(), new Raise(offset, register.put(PREFIX + member.site(), value)));

@@ -117,13 +117,18 @@ public final class Backup {
             }
             Summary summary = backup.copyTo(draft.database(), draft.root());
             HistoryLoss.record(draft.database());
+            // It keeps this id until a leader is about to serve it, so one restored coordinator still catches up.
+            IdChange.in(draft.database())
+                    .map(IdChange::to)
+                    .orElse(LedgerId.FIRST)
+                    .storeIn(draft.root());
             if (config.isAlone()) {
                 Durable.copy(draft.database(), draft.spareDatabase());
             }
             TermIndex last = LedgerDatabase.lastEntryIn(draft.database());
             long known = Math.max(
                     last.getTerm(), markOf(config).map(Position::raftTerm).orElse(0L));
-            long term = NewHistory.termBeyond(known);
+            long term = known + StartupCheck.TERMS_SKIPPED_AFTER_A_LOSS;
             draft.writeTerm(term);
             if (hadLedger) {
                 ledger.moveAside("before-restore-");
@@ -133,6 +138,7 @@ public final class Backup {
             Durable.move(draft.root(), ledger.root());
             for (Path mark : LedgerFolder.list(config.markDir(), "")) {
                 if (mark.endsWith(HighWaterMark.FILE)
+                        || mark.endsWith(LedgerId.FILE)
                         || mark.endsWith(StoredMembers.RECORD)
                         || mark.toString().endsWith(PeerHighWaterMark.SUFFIX)) {
                     Files.delete(mark);
@@ -155,7 +161,7 @@ public final class Backup {
      */
     private static TermIndex lastPromised(LedgerConfig config) throws IOException, InterruptedException {
         for (int looks = 0; ; looks++) {
-            if (SiteWitnesses.haveRefused(config.stateDir())) {
+            if (SiteWitnesses.haveRefused(config.stateDir()) || idOf(config).retired()) {
                 throw refusedAt(config.name());
             }
             Promises promises = config.isAlone() ? ownPromise(config) : askForPromises(config);
@@ -185,7 +191,8 @@ public final class Backup {
                 "the sites have seen a later ledger than that of %s, whose log says what to do".formatted(coordinator));
     }
 
-    private static Promises askForPromises(LedgerConfig config) throws MayBeBehind {
+    private static Promises askForPromises(LedgerConfig config) throws IOException {
+        List<LedgerId> own = List.of(idOf(config));
         Map<String, InetSocketAddress> members = new HashMap<>(config.peers());
         members.put(
                 config.name(),
@@ -197,8 +204,8 @@ public final class Backup {
         List<Position> promises = new ArrayList<>();
         Map<Doubt, String> doubts = new EnumMap<>(Doubt.class);
         members.forEach((name, address) -> {
-            try (PeerClient client =
-                    new PeerClient(name, address, config.credentials().sslContext(), new ProtocolVersion())) {
+            try (PeerClient client = new PeerClient(
+                    name, address, config.credentials().sslContext(), new ProtocolVersion(), () -> own)) {
                 byte[] answer = client.call(PeerCall.PROMISED, new byte[0]);
                 if (answer.length == 1) {
                     doubts.put(Doubt.values()[answer[0]], name);
@@ -213,6 +220,10 @@ public final class Backup {
             throw refusedAt(doubts.get(Doubt.REFUSED));
         }
         return new Promises(promises, !doubts.isEmpty());
+    }
+
+    private static LedgerId idOf(LedgerConfig config) throws IOException {
+        return LedgerId.storedIn(LedgerFolder.in(config.stateDir()).root()).orElse(LedgerId.FIRST);
     }
 
     private static Optional<Position> markOf(LedgerConfig config) throws IOException {

@@ -62,7 +62,10 @@ public final class JobImports {
         FileTransfer.send(
                 pieces,
                 piece -> Optional.of(from.read(piece)),
-                peers.containsKey(coordinator) ? peers.get(coordinator)::call : replica.rpc()::respond);
+                peers.containsKey(coordinator)
+                        ? peers.get(coordinator)::call
+                        : (call, request) ->
+                                replica.rpc().respond(call, replica.id().all(), request));
     }
 
     public Optional<String> leader() {

@@ -3,6 +3,7 @@ package org.larkspur.coordinator.ledger;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -37,7 +38,6 @@ public final class Ledger implements Closeable {
     private final Replica replica;
     private final LedgerConfig config;
     private final SiteWitnesses witnesses;
-    private final NewHistory newHistory;
     private final SitesHeardLock sitesHeard;
     private Thread watcher;
     private long startedAt;
@@ -55,7 +55,7 @@ public final class Ledger implements Closeable {
         replica = new Replica(config);
         replica.rpc().warnBackupsBy(this::doubtForBackups);
         sitesHeard = replica.own(new SitesHeardLock(config.stateDir()));
-        newHistory = new NewHistory(replica);
+        witnesses.beforeRefusing(this::retire);
     }
 
     /** To be called once. Until then this coordinator replicates, but takes up no leader term. */
@@ -64,8 +64,8 @@ public final class Ledger implements Closeable {
         replica.recoveryGuard().beginNoLogYet();
         reports = leadership::reports;
         replica.rpc()
-                .giveWayOnlyIf(
-                        term -> newHistory.isReplacedBy(term, reports.get().values()));
+                .giveWayOnlyIf(term ->
+                        SiteWitnesses.showReplaced(table(), term, reports.get().values()));
         startedAt = System.nanoTime();
         watcher = FatalErrors.essential("ledger-watch").start(() -> watch(leadership));
     }
@@ -288,7 +288,7 @@ public final class Ledger implements Closeable {
                 Thread.sleep(WATCH_PERIOD);
                 replica.checkRecoveryGuard();
                 prepareFirstElection();
-                newHistory.refuseEarlierTerms();
+                replica.idChanges().follow();
                 if (replica.info().isLeaderReady() && !replica.machine().shouldLetAnotherLead()) {
                     hold(leadership);
                 } else if (followsALeaderThatServes()) {
@@ -315,16 +315,30 @@ public final class Ledger implements Closeable {
         }
     }
 
-    /** @param isWhole false if the operator's consent was needed */
-    private boolean outranksWhatItGivesUp(boolean isWhole)
-            throws IOException, ExecutionException, InterruptedException {
-        boolean byConsent = !isWhole || (!isCurrent && witnesses.hasConsent());
-        if (config.isAlone() || !(byConsent || LastBeginning.in(table()).lossMillis() > 0)) {
-            return true;
+    /** A ledger that a site has refused leaves its id to the newer disks, which then count it as empty. */
+    private void retire() throws IOException {
+        if (config.isAlone()
+                || !replica.info().isLeaderReady()
+                || replica.id().current().retired()) {
+            return;
         }
-        Map<SiteId, Optional<SiteReport>> said = reports.get();
-        return SiteWitnesses.haveSpoken(said, Duration.ofNanos(System.nanoTime() - startedAt))
-                && newHistory.mayServe(byConsent, said.values());
+        try {
+            replica.idChanges().make(true);
+        } catch (ExecutionException e) {
+            throw new IOException("the ledger could not be retired", e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+
+    /** @return false if the ledger is known to lack jobs, and goes on by the operator's consent */
+    private boolean requireUnretired() throws IOException {
+        if (replica.id().current().retired()) {
+            witnesses.requireConsent();
+            return false;
+        }
+        return isCurrent || !replica.id().hasDisplacedAnother();
     }
 
     private boolean isNew() {
@@ -408,9 +422,11 @@ public final class Ledger implements Closeable {
     }
 
     private void hold(Leadership leadership) throws IOException, ExecutionException, InterruptedException {
-        boolean isWhole = !newHistory.isOrdered() && requireWordOfSites();
-        if (!outranksWhatItGivesUp(isWhole)) {
-            return;
+        replica.idChanges().finish();
+        boolean isRestored = LastBeginning.in(table()).lossMillis() > 0;
+        boolean isWhole = requireWordOfSites() && (isRestored || requireUnretired());
+        if (!isWhole || isRestored || (!isCurrent && witnesses.hasConsent())) {
+            replica.idChanges().make(false);
         }
         long raftTerm = replica.info().getCurrentTerm();
         // Terms must grow even if the log is lost. The high-water mark ensures that, and the clock if the mark is lost
@@ -428,7 +444,6 @@ public final class Ledger implements Closeable {
                 unheard = UnheardSites.NONE;
                 held.commit(HistoryLoss.next(table()), Map.of());
                 held.commit(unheard.put(), Map.of());
-                newHistory.finish(held);
             }
             isCurrent = true;
             replica.takeAsCurrent();

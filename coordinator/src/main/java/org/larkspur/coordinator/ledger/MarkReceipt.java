@@ -30,12 +30,16 @@ final class MarkReceipt implements Closeable {
 
     private String boot;
 
+    /** Two ledgers count their revisions apart, and may reach the same. */
+    private volatile LedgerId ledger = LedgerId.FIRST;
+
     /** Keeps and confirms nothing, for a {@link RecoveryGuard} that has no peers to wait for. */
     MarkReceipt() {}
 
     MarkReceipt(Path markDir) {
         try {
             boot = thisBoot();
+            ledger = LedgerId.storedIn(markDir).orElse(LedgerId.FIRST);
             file = open(fileFor(markDir), Files.getOwner(markDir.resolve(HighWaterMark.FILE)));
         } catch (IOException e) {
             LOG.warn(
@@ -50,7 +54,7 @@ final class MarkReceipt implements Closeable {
     }
 
     /** A crash between a mark and its receipt leaves the mark one ahead, before anything was promised under it. */
-    boolean confirms(long revision) throws IOException {
+    synchronized boolean confirms(long revision) throws IOException {
         if (file == null || file.length() != content(revision).length) {
             return false;
         }
@@ -61,10 +65,21 @@ final class MarkReceipt implements Closeable {
     }
 
     /** Not synced, since it counts for nothing after a loss of power. */
-    void write(long revision) throws IOException {
+    synchronized void write(long revision) throws IOException {
         if (file != null) {
             file.seek(0);
             file.write(content(revision));
+        }
+    }
+
+    /** A receipt that confirms the mark goes on doing so. The mark's lock keeps it from moving meanwhile. */
+    void moveTo(LedgerId id, HighWaterMark mark) throws IOException {
+        synchronized (mark) {
+            boolean confirmed = !id.equals(ledger) && confirms(mark.revision());
+            ledger = id;
+            if (confirmed) {
+                write(mark.revision());
+            }
         }
     }
 
@@ -80,7 +95,9 @@ final class MarkReceipt implements Closeable {
     }
 
     private byte[] content(long revision) {
-        return Sha256.begin().digest((boot + " " + revision).getBytes(StandardCharsets.UTF_8));
+        return Sha256.begin()
+                .digest((boot + " " + revision + (ledger.equals(LedgerId.FIRST) ? "" : " " + ledger))
+                        .getBytes(StandardCharsets.UTF_8));
     }
 
     /** The file gets its full length at once, so that a folder which fills up later fails no write. */

@@ -4,7 +4,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 
-/** What one coordinator can ask of another. On the wire a call is its ordinal, a length and that many bytes. */
+/** What one coordinator can ask of another. On the wire a call is its ordinal and two frames: the caller's {@link LedgerId}s, and the request. */
 enum PeerCall {
     VOTE,
     APPEND,
@@ -35,10 +35,13 @@ enum PeerCall {
 
     private static final int MAX_BYTES = 16 << 20;
 
+    boolean comesFromALeader() {
+        return this == APPEND || this == KEEP_ALIVE || this == SNAPSHOT;
+    }
+
     static void writeFrame(DataOutputStream out, byte[] body) throws IOException {
         out.writeInt(body.length);
         out.write(body);
-        out.flush();
     }
 
     static byte[] readFrame(DataInputStream in) throws IOException {

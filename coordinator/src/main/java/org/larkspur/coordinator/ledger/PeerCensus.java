@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,14 +21,16 @@ final class PeerCensus {
     private final Path stateDir;
     private final HighWaterMark mark;
     private final RecoveryGuard guard;
+    private final OwnId id;
     private final Map<String, PeerHighWaterMark> peers;
 
     /** A consent that is there already was given for another start, and may have come back with a restored disk. */
-    PeerCensus(Path stateDir, HighWaterMark mark, RecoveryGuard guard, Map<String, PeerHighWaterMark> peers)
+    PeerCensus(Path stateDir, HighWaterMark mark, RecoveryGuard guard, OwnId id, Map<String, PeerHighWaterMark> peers)
             throws IOException {
         this.stateDir = stateDir;
         this.mark = mark;
         this.guard = guard;
+        this.id = id;
         this.peers = peers;
         withdrawConsent();
     }
@@ -35,7 +39,16 @@ final class PeerCensus {
     void take() throws IOException {
         List<PeerReport> reports = new ArrayList<>();
         List<String> silent = new ArrayList<>();
-        peers.forEach((name, peer) -> peer.ask().ifPresentOrElse(reports::add, () -> silent.add(name)));
+        Map<String, PeerReport> answers = new HashMap<>();
+        peers.forEach((name, peer) -> peer.ask().ifPresent(report -> answers.put(name, report)));
+        if (answers.size() == peers.size()) {
+            id.chooseAmong(answers.values());
+        }
+        for (String name : peers.keySet()) {
+            Optional.ofNullable(answers.get(name))
+                    .flatMap(this::counted)
+                    .ifPresentOrElse(reports::add, () -> silent.add(name));
+        }
         try {
             guard.hear(reports, peers.size());
         } catch (IOException tooFew) {
@@ -50,6 +63,14 @@ final class PeerCensus {
             guard.hearWithoutTheRest(reports);
         }
         withdrawConsent();
+    }
+
+    /** A peer with a retired ledger counts as empty. One with any other ledger counts as silent, since that may be the right one. */
+    private Optional<PeerReport> counted(PeerReport report) {
+        return id.agreesWith(report.ids())
+                ? Optional.of(report)
+                : Optional.of(PeerReport.EMPTY)
+                        .filter(_ -> report.ids().getLast().retired());
     }
 
     private void requireConsent(List<String> silent) throws IOException {

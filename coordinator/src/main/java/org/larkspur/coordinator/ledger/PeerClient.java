@@ -6,6 +6,7 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -18,6 +19,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.larkspur.protocol.ProtocolVersion;
 
@@ -32,17 +34,29 @@ final class PeerClient implements Closeable {
     private final InetSocketAddress address;
     private final SSLContext tls;
     private final ProtocolVersion protocol;
+    private final Supplier<List<LedgerId>> ids;
     private final Queue<PeerSocket> idle = new ConcurrentLinkedQueue<>();
     private final ExecutorService callers;
     private final AtomicLong answers = new AtomicLong();
 
-    PeerClient(String peer, InetSocketAddress address, SSLContext tls, ProtocolVersion protocol) {
+    /** @param ids of the caller's ledger */
+    PeerClient(
+            String peer,
+            InetSocketAddress address,
+            SSLContext tls,
+            ProtocolVersion protocol,
+            Supplier<List<LedgerId>> ids) {
+        this.ids = ids;
         this.protocol = protocol;
         this.peer = peer;
         this.address = address;
         this.tls = tls;
         callers = Executors.newCachedThreadPool(
                 Thread.ofPlatform().name("ledger-to-" + peer).daemon().factory());
+    }
+
+    String peer() {
+        return peer;
     }
 
     byte[] call(PeerCall call, byte[] request) throws IOException {
@@ -53,7 +67,9 @@ final class PeerClient implements Closeable {
             int bytes = call == PeerCall.FETCH_FILE ? LeaderTerm.MAX_ATTACHED_BYTES : request.length;
             byte[] reply = within(bytes, () -> {
                 socket.out().writeByte(call.ordinal());
+                PeerCall.writeFrame(socket.out(), LedgerId.encode(ids.get()));
                 PeerCall.writeFrame(socket.out(), request);
+                socket.out().flush();
                 return PeerCall.readFrame(socket.in());
             });
             answers.incrementAndGet();

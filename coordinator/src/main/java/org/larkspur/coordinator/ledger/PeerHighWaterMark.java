@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.larkspur.protocol.disk.Durable;
 import org.slf4j.Logger;
@@ -23,9 +24,12 @@ final class PeerHighWaterMark {
     private final Path file;
     private final PeerClient client;
     private final byte[] ownName;
+    private final OwnId id;
+    private List<LedgerId> warnedOf = List.of();
     private volatile long revision;
 
-    PeerHighWaterMark(Path file, PeerClient client, String ownName) {
+    PeerHighWaterMark(Path file, PeerClient client, String ownName, OwnId id) {
+        this.id = id;
         this.file = file;
         this.client = client;
         this.ownName = ownName.getBytes(StandardCharsets.UTF_8);
@@ -50,7 +54,25 @@ final class PeerHighWaterMark {
     }
 
     void poll() {
-        ask().filter(report -> report.revision() > revision).ifPresent(report -> remember(report.revision()));
+        ask().ifPresent(report -> {
+            if (!id.agreesWith(report.ids())) {
+                warnOf(report.ids());
+            } else if (report.revision() > revision) {
+                remember(report.revision());
+            }
+        });
+    }
+
+    private void warnOf(List<LedgerId> theirs) {
+        if (!theirs.equals(warnedOf)) {
+            warnedOf = theirs;
+            LOG.error(
+                    "{} holds the ledger {}, and this coordinator {}, so they exchange nothing."
+                            + " Stop the one whose ledger was given up or is retired, and give it newer disks or empty its state_dir and mark_dir",
+                    client.peer(),
+                    theirs.getLast(),
+                    id.current());
+        }
     }
 
     private void remember(long heard) {

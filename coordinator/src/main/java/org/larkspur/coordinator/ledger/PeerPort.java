@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -24,7 +26,7 @@ final class PeerPort implements Closeable {
     private static final int SILENCE_MILLIS = 10_000;
 
     interface Responder {
-        byte[] respond(PeerCall call, byte[] request) throws IOException, InterruptedException;
+        byte[] respond(PeerCall call, List<LedgerId> callers, byte[] request) throws IOException, InterruptedException;
     }
 
     private final ServerSocket listener = new ServerSocket();
@@ -110,7 +112,9 @@ final class PeerPort implements Closeable {
         try {
             while (!listener.isClosed()) {
                 PeerCall call = PeerCall.values()[socket.in().readUnsignedByte()];
-                PeerCall.writeFrame(socket.out(), responder.respond(call, PeerCall.readFrame(socket.in())));
+                List<LedgerId> callers = LedgerId.decode(ByteBuffer.wrap(PeerCall.readFrame(socket.in())));
+                PeerCall.writeFrame(socket.out(), responder.respond(call, callers, PeerCall.readFrame(socket.in())));
+                socket.out().flush();
             }
         } finally {
             places.release();

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +55,7 @@ final class PeerRpc implements RaftServerRpc {
     private final Map<String, PeerClient> clients;
     private final Map<String, PeerHighWaterMark> peerMarks;
     private final RecoveryGuard recoveryGuard;
+    private final OwnId id;
     private final LedgerMachine machine;
     private final SnapshotReceiver snapshots;
     private final Scrubber scrubber;
@@ -75,6 +77,7 @@ final class PeerRpc implements RaftServerRpc {
             Map<String, PeerClient> clients,
             Map<String, PeerHighWaterMark> peerMarks,
             RecoveryGuard recoveryGuard,
+            OwnId id,
             LedgerMachine machine,
             Scrubber scrubber,
             JobImports imports,
@@ -90,6 +93,7 @@ final class PeerRpc implements RaftServerRpc {
         this.clients = clients;
         this.peerMarks = peerMarks;
         this.recoveryGuard = recoveryGuard;
+        this.id = id;
         this.machine = machine;
         snapshots = new SnapshotReceiver(server, machine);
     }
@@ -161,7 +165,8 @@ final class PeerRpc implements RaftServerRpc {
                 clientOf(request.getServerRequest()).call(PeerCall.KEEP_ALIVE, request.toByteArray()));
     }
 
-    byte[] respond(PeerCall call, byte[] request) throws IOException, InterruptedException {
+    byte[] respond(PeerCall call, List<LedgerId> callers, byte[] request) throws IOException, InterruptedException {
+        id.admit(call, callers);
         byte[] reply = switch (call) {
             case VOTE ->
                 inTurn(() -> vote(RequestVoteRequestProto.parseFrom(request)).toByteArray());
@@ -211,9 +216,11 @@ final class PeerRpc implements RaftServerRpc {
     }
 
     private PeerReport reportFor(String asker) throws IOException {
-        return recoveryGuard.report(Optional.ofNullable(peerMarks.get(asker))
-                .map(PeerHighWaterMark::revision)
-                .orElse(0L));
+        return recoveryGuard.report(
+                Optional.ofNullable(peerMarks.get(asker))
+                        .map(PeerHighWaterMark::revision)
+                        .orElse(0L),
+                id::all);
     }
 
     private byte[] send(RaftRpcRequestProto envelope, PeerCall call, byte[] request) throws IOException {

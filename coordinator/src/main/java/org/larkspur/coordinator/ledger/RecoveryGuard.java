@@ -3,6 +3,7 @@ package org.larkspur.coordinator.ledger;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
@@ -74,11 +75,6 @@ final class RecoveryGuard {
 
     void allowNewLog() {
         mayBeginLog = true;
-    }
-
-    /** Only once the guard {@linkplain #isOver is over}. */
-    synchronized void refuseTermsBefore(long raftTerm) {
-        floor = floor.orLater(new Position(raftTerm, Position.START.lastEntry()));
     }
 
     /**
@@ -163,13 +159,14 @@ final class RecoveryGuard {
         advanceMark();
     }
 
-    synchronized PeerReport report(long askersRevision) throws IOException {
+    synchronized PeerReport report(long askersRevision, Supplier<List<LedgerId>> ids) throws IOException {
         Position reached = disk.get();
         return new PeerReport(
                 reached.orLater(mark.position().orElse(Position.START)),
                 reached.lastEntry(),
                 mark.revision(),
-                askersRevision);
+                askersRevision,
+                ids.get());
     }
 
     /** No entry that this coordinator has ever acknowledged lies beyond this. Empty while it cannot tell. */

@@ -59,6 +59,8 @@ final class Replica implements Closeable {
     private final ProtocolVersion protocol = new ProtocolVersion();
     private final HighWaterMark mark;
     private final MarkReceipt receipt;
+    private final OwnId id;
+    private final IdChanges idChanges;
     private final RecoveryGuard recoveryGuard;
     private final PeerCensus census;
     private final boolean foundItsReceipt;
@@ -81,10 +83,12 @@ final class Replica implements Closeable {
         StartupCheck.requireRoom(config.stateDir());
         mark = own(new HighWaterMark(config.markDir()));
         receipt = own(new MarkReceipt(config.markDir()));
+        id = new OwnId(config, mark, receipt);
+        idChanges = new IdChanges(this, id, peerMarks.values());
         recoveryGuard = new RecoveryGuard(mark, config.isAlone() ? new MarkReceipt() : receipt);
         try {
             foundItsReceipt = mark.position().isPresent() && receipt.confirms(mark.revision());
-            census = new PeerCensus(config.stateDir(), mark, recoveryGuard, peerMarks);
+            census = new PeerCensus(config.stateDir(), mark, recoveryGuard, id, peerMarks);
             if (config.isAlone()) {
                 startAlone();
             } else {
@@ -123,6 +127,14 @@ final class Replica implements Closeable {
 
     RecoveryGuard recoveryGuard() {
         return recoveryGuard;
+    }
+
+    OwnId id() {
+        return id;
+    }
+
+    IdChanges idChanges() {
+        return idChanges;
     }
 
     ProtocolVersion protocol() {
@@ -333,11 +345,13 @@ final class Replica implements Closeable {
         // The port comes first, so that a second process with the same settings stops before it touches the disk.
         // A backup calls it under this coordinator's own name.
         PeerPort port = own(new PeerPort(config.address(), tls, Set.copyOf(config.members()), protocol));
-        config.peers().forEach((name, address) -> clients.put(name, own(new PeerClient(name, address, tls, protocol))));
+        config.peers()
+                .forEach((name, address) ->
+                        clients.put(name, own(new PeerClient(name, address, tls, protocol, id::all))));
         clients.forEach((name, client) -> peerMarks.put(
                 name,
                 new PeerHighWaterMark(
-                        config.markDir().resolve(name + PeerHighWaterMark.SUFFIX), client, config.name())));
+                        config.markDir().resolve(name + PeerHighWaterMark.SUFFIX), client, config.name(), id)));
         startRatis();
         port.serve(rpc()::respond);
         peerMarks
@@ -347,7 +361,7 @@ final class Replica implements Closeable {
     }
 
     private void startRatis() throws IOException {
-        new StartupCheck(config, mark.position()).run();
+        id.load(new StartupCheck(config, mark.position()).run());
         List<RaftPeer> members = config.members().stream()
                 .map(name -> RaftPeer.newBuilder().setId(name).build())
                 .toList();
@@ -364,6 +378,7 @@ final class Replica implements Closeable {
                         clients,
                         peerMarks,
                         recoveryGuard,
+                        id,
                         machine,
                         scrubber,
                         imports,

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,8 +30,13 @@ final class SiteWitnesses {
         REFUSED
     }
 
+    interface Step {
+        void run() throws IOException;
+    }
+
     private final Path consent;
     private final Path refused;
+    private Step beforeRefusing = () -> {};
     private boolean consentedAtStart;
     private OptionalLong dialledSince = OptionalLong.empty();
     private volatile State state = State.OPEN;
@@ -62,9 +68,19 @@ final class SiteWitnesses {
         dialledSince = OptionalLong.of(nanos);
     }
 
-    /** Whether the sites that are running have had their say, so long after this coordinator's start. */
-    static boolean haveSpoken(Map<SiteId, Optional<SiteReport>> reports, Duration sinceStart) {
-        return silent(reports).isEmpty() || sinceStart.compareTo(DIALLING) >= 0;
+    /**
+     * Whether a leader whose log contradicts this one's, under the same id, has replaced it: an operator has had terms skipped, or a site
+     * has followed a leader that this ledger does not know. Old disks gain terms too, by elections alone.
+     */
+    static boolean showReplaced(JobTable table, long leadersTerm, Collection<Optional<SiteReport>> reports) {
+        return leadersTerm - table.lastEntry().getTerm() > StartupCheck.TERMS_SKIPPED_AFTER_A_LOSS / 2
+                || reports.isEmpty()
+                || reports.stream().flatMap(Optional::stream).anyMatch(report -> report.fence() > table.term());
+    }
+
+    /** The step runs before anybody is told of a refusal. */
+    void beforeRefusing(Step step) {
+        beforeRefusing = step;
     }
 
     /** @throws IOException that says what is awaited, unless a ledger that has never had a leader may begin */
@@ -127,9 +143,20 @@ final class SiteWitnesses {
         if (ahead.isEmpty() || hasConsent()) {
             return ahead.isEmpty();
         }
-        throw refusal(
+        throw outOfDate("the sites %s have seen a later one".formatted(ahead));
+    }
+
+    /** For a ledger that was refused before, though the site that did so may be down now. */
+    void requireConsent() throws IOException {
+        if (!hasConsent()) {
+            throw outOfDate("it was retired when a site had seen a later one");
+        }
+    }
+
+    private IOException outOfDate(String proof) throws IOException {
+        return refusal(
                 State.REFUSED,
-                "this ledger is out of date: the sites %s have seen a later one".formatted(ahead),
+                "this ledger is out of date: " + proof,
                 "Stop all coordinators, and put back newer disks or restore a newer backup. Or create the file %s to go on without the later jobs"
                         .formatted(consent));
     }
@@ -150,7 +177,10 @@ final class SiteWitnesses {
         return nanos - dialledSince.orElse(nanos) >= DIALLING.toNanos();
     }
 
-    private IOException refusal(State next, String why, String advice) {
+    private IOException refusal(State next, String why, String advice) throws IOException {
+        if (next == State.REFUSED) {
+            beforeRefusing.run();
+        }
         IOException refusal = new IOException(why + ". " + advice);
         try {
             if (next == State.REFUSED && Files.notExists(refused)) {

@@ -51,7 +51,8 @@ final class StartupCheck {
         Files.deleteIfExists(probe);
     }
 
-    void run() throws IOException {
+    /** @return whether the ledger is empty */
+    boolean run() throws IOException {
         try (Closeable _ = folder.lock()) {
             StoredMembers members = new StoredMembers(config, folder);
             // A list may be corrected until the first entry has been stored under it.
@@ -66,6 +67,7 @@ final class StartupCheck {
             trim(stored);
             new ResultFiles(folder.root()).completeBothCopies();
             restoreTerm(stored);
+            return stored.isEmpty();
         }
     }
 
@@ -191,7 +193,9 @@ final class StartupCheck {
     private boolean salvageInto(Path draft) throws IOException {
         FileUtils.deleteFully(draft);
         try {
-            return Salvage.write(folder, new LedgerFolder(draft), promised);
+            boolean isAll = Salvage.write(folder, new LedgerFolder(draft), promised);
+            LedgerId.storedIn(folder.root()).orElse(LedgerId.FIRST).storeIn(draft);
+            return isAll;
         } catch (IOException e) {
             FileUtils.deleteFully(draft); // It may be what has filled the disk.
             throw e;

@@ -143,7 +143,8 @@ class FailoverTest {
                 first.name,
                 first.ledgerAddress,
                 Coordinators.AUTHORITY.issueToCoordinator(peer, List.of()).sslContext(),
-                newer)) {
+                newer,
+                List::of)) {
             assertThatThrownBy(() -> client.call(PeerCall.REPORT, new byte[0])).hasMessageContaining("another version");
         }
 
@@ -244,7 +245,7 @@ class FailoverTest {
         Credentials genuine = authority.issueToCoordinator(fellow, List.of("127.0.0.1"));
         Credentials foreign = Authority.create().issueToCoordinator(fellow, List.of("127.0.0.1"));
 
-        assertThat(call(genuine)).hasSize(PeerReport.BYTES);
+        assertThat(PeerReport.decode(call(genuine)).ids()).containsExactly(LedgerId.FIRST);
         for (Credentials impostor : List.of(
                 authority.issueToSite(fellow),
                 authority.issueToCoordinator("coordinator-9", List.of("127.0.0.1")),
@@ -255,7 +256,7 @@ class FailoverTest {
 
     private byte[] call(Credentials caller) throws IOException {
         try (PeerClient client =
-                new PeerClient(first.name, first.ledgerAddress, caller.sslContext(), new ProtocolVersion())) {
+                new PeerClient(first.name, first.ledgerAddress, caller.sslContext(), new ProtocolVersion(), List::of)) {
             return client.call(PeerCall.REPORT, new byte[0]);
         }
     }

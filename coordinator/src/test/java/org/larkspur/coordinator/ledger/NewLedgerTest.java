@@ -9,27 +9,29 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.protocol.codec.LedgerProgress;
-import org.larkspur.testing.KnownIssue;
 
 @Execution(ExecutionMode.CONCURRENT)
 class NewLedgerTest {
     private static final SiteId OLD = new SiteId("old");
     private static final SiteId NEW = new SiteId("new");
+    private static final long FAR_AHEAD = 1L << 60;
+
+    /** More than two rounds of elections. */
+    private static final Duration TIME_TO_ELECT = Duration.ofSeconds(9);
 
     @TempDir
     Path folder;
@@ -85,87 +87,131 @@ class NewLedgerTest {
         }
     }
 
+    /** The disks that come back have terms beyond any clock, and no site is heard when they are given up. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aLedgerThatWasGivenUpDoesNotDisplaceItsSuccessor(boolean restored) throws Exception {
+    void disksThatWereGivenUpDisplaceNothingAndAreNotDisplaced(boolean restored) throws Exception {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
             Path backup = folder.resolve("backup");
-            cluster.leader().ada().complete(1, 1);
+            String first = cluster.leader().ada().complete(1, 1);
             Backup.take(cluster.leader().config, backup, false);
-            restoreAll(cluster, backup);
-            cluster.leader().ada().complete(2, 1);
-            startWithoutDisks(cluster, Optional.of(followed(cluster.terms.getLast())));
+            restoreAll(cluster, backup, FAR_AHEAD);
+            String givenUp = cluster.leader().ada().complete(2, 1);
+            for (Node node : cluster.nodes) {
+                LostDiskTest.awaitServed(node, givenUp);
+            }
+            startWithoutDisks(cluster, Optional.empty());
             if (restored) {
-                restoreAll(cluster, backup);
+                restoreAll(cluster, backup, 0);
+                cluster.reports = Map.of();
             } else {
-                Files.createFile(cluster.nodes.getFirst().stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+                consentEverywhere(cluster);
             }
             String job = serving(cluster).ada().complete(3, 1);
 
             Node returning = cluster.others(cluster.leader()).getFirst();
             mountDisks(returning);
+            List<Node> others = cluster.others(returning);
+            await().during(TIME_TO_ELECT).until(() -> !returning.leads() && !hasGivenWay(cluster));
+            cluster.leaderAmong(others).ada().assertDrawn(job, 3, 1);
+            cluster.leaderAmong(others).ada().complete(4, 1);
+            assertThat(returning.ledger.job(new JobId(givenUp))).isPresent();
+            assertThat(returning.ledger.job(new JobId(first))).isPresent();
+            assertThatThrownBy(() -> Backup.take(returning.config, folder.resolve("given-up"), true))
+                    .isInstanceOf(Backup.MayBeBehind.class);
 
-            await().until(returning.ledger.replica().machine()::hasGivenWay);
-            cluster.leaderAmong(cluster.others(returning)).ada().assertDrawn(job, 3, 1);
+            returning.stop();
+            Folders.empty(returning.stateDir.getParent());
+            returning.start();
+            LostDiskTest.awaitServed(returning, job);
+            assertThat(Folders.named(folder, "damaged-")).isEmpty();
         }
     }
 
     @Test
-    void aLedgerThatBeginsAnewOutranksEarlierOnesEvenIfNoSiteIsHeard() throws IOException {
+    void norDoTwoOfThemDisplaceTheThird() throws Exception {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Path backup = folder.resolve("backup");
+            Backup.take(cluster.leader().config, backup, false);
+            restoreAll(cluster, backup, FAR_AHEAD);
+            cluster.leader().ada().complete(1, 1);
             startWithoutDisks(cluster, Optional.empty());
-            long ofAnEarlierRestore = NewHistory.termBeyond(0);
+            consentEverywhere(cluster);
+            Node kept = serving(cluster);
+            String job = kept.ada().complete(2, 1);
+
+            for (Node node : cluster.others(kept)) {
+                mountDisks(node);
+            }
+
+            await().during(TIME_TO_ELECT).until(() -> !hasGivenWay(cluster));
+            assertThat(cluster.others(kept)).noneMatch(Node::leads);
+            assertThat(kept.ledger.job(new JobId(job))).isPresent();
+            assertThat(kept.ledger.replica().info().getCurrentTerm()).isLessThan(FAR_AHEAD);
+        }
+    }
+
+    @Test
+    void aLoneCoordinatorDoesNotServeALedgerThatItGaveUp() throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            Path backup = folder.resolve("backup");
+            Backup.take(node.config, backup, true);
+            restoreAll(cluster, backup, FAR_AHEAD);
+            String givenUp = cluster.leader().ada().complete(1, 1);
+            startWithoutDisks(cluster, Optional.empty());
+            consentEverywhere(cluster);
+            serving(cluster).ada().complete(2, 1);
+            node.stop();
+
+            Folders.copy(folder.resolve("disks-" + node.name).resolve("state"), node.stateDir);
+            assertThatThrownBy(node::start).hasMessageContaining("holds another ledger");
 
             consentEverywhere(cluster);
-
-            assertThat(serving(cluster).ledger.replica().info().getCurrentTerm())
-                    .isGreaterThan(ofAnEarlierRestore);
+            node.start();
+            serving(cluster).ada().assertDrawn(givenUp, 1, 1);
         }
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aNewHistoryOutranksOneThatBeganBeforeTheClockWasSetBack(boolean restored) throws Exception {
-        try (Coordinators cluster = new Coordinators(folder, 3)) {
+    @ValueSource(ints = {1, 3})
+    void aLedgerKeepsItsIdIfEitherCopyIsLostOrDamaged(int count) throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, count)) {
             Path backup = folder.resolve("backup");
             Backup.take(cluster.leader().config, backup, false);
-            long tomorrow = Instant.now().plus(Duration.ofDays(1)).toEpochMilli();
-            startWithoutDisks(cluster, Optional.of(followed(tomorrow)));
+            restoreAll(cluster, backup, 0);
+            String job = cluster.leader().ada().complete(1, 1);
+            LedgerId id = cluster.leader().ledger.replica().id().current();
+            assertThat(id).isNotEqualTo(LedgerId.FIRST);
+            Node node = count == 1
+                    ? cluster.leader()
+                    : cluster.others(cluster.leader()).getFirst();
 
-            if (restored) {
-                restoreAll(cluster, backup);
-            } else {
-                Files.createFile(cluster.nodes.getFirst().stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+            for (Path copy :
+                    List.of(node.markDir, LedgerFolder.in(node.stateDir).root())) {
+                for (boolean damaged : List.of(false, true)) {
+                    LostDiskTest.awaitServed(node, job);
+                    node.stop();
+                    Files.delete(copy.resolve(LedgerId.FILE));
+                    if (damaged) {
+                        Files.writeString(copy.resolve(LedgerId.FILE), "twenty-one bytes long");
+                    }
+                    node.start();
+                    assertThat(LedgerId.storedIn(copy)).contains(id);
+                }
             }
-
-            assertThat(serving(cluster).ledger.replica().info().getCurrentTerm())
-                    .isGreaterThan(TimeUnit.MILLISECONDS.toMicros(tomorrow));
+            LostDiskTest.awaitServed(node, cluster.leader().ada().complete(2, 1));
         }
     }
 
-    @Test
-    @KnownIssue(
-            value = "G21: with no site to ask, a new history's term comes from the clock alone",
-            symptom = "to be greater than")
-    void norDoesAClockThatWasSetBackMatterIfTheSitesConnectLate() throws IOException {
-        try (Coordinators cluster = new Coordinators(folder, 3)) {
-            long tomorrow = Instant.now().plus(Duration.ofDays(1)).toEpochMilli();
-            startWithoutDisks(cluster, Optional.empty());
-            consentEverywhere(cluster);
-            serving(cluster);
-
-            cluster.reports = Map.of(OLD, Optional.of(followed(tomorrow)));
-            serving(cluster).ada().complete(1, 1);
-
-            assertThat(serving(cluster).ledger.replica().info().getCurrentTerm())
-                    .isGreaterThan(TimeUnit.MILLISECONDS.toMicros(tomorrow));
-        }
+    private static boolean hasGivenWay(Coordinators cluster) {
+        return cluster.nodes.stream()
+                .anyMatch(node -> node.ledger.replica().machine().hasGivenWay());
     }
 
-    /** While no site is heard, whoever leads waits some seconds before it acts on its consent, and may lose the lead. */
     private static void consentEverywhere(Coordinators cluster) throws IOException {
         for (Node node : cluster.nodes) {
-            Files.createFile(node.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+            Files.write(node.stateDir.resolve(LedgerConfig.ACCEPT_LOSS), new byte[0]);
         }
     }
 
@@ -196,10 +242,15 @@ class NewLedgerTest {
         node.start();
     }
 
-    private static void restoreAll(Coordinators cluster, Path backup) throws IOException, InterruptedException {
+    /** @param raftTerm 0 for the one that the restore chooses */
+    private static void restoreAll(Coordinators cluster, Path backup, long raftTerm)
+            throws IOException, InterruptedException {
         for (Node node : cluster.nodes) {
             node.stop();
             Backup.restore(node.config, backup);
+            if (raftTerm > 0) {
+                LedgerFolder.in(node.stateDir).writeTerm(raftTerm);
+            }
         }
         for (Node node : cluster.nodes) {
             node.start();

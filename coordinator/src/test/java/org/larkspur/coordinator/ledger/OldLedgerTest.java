@@ -24,7 +24,6 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.protocol.codec.LedgerProgress;
-import org.larkspur.testing.KnownIssue;
 
 /** Every disk of every coordinator is put back, so that only the sites know better. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -120,17 +119,14 @@ class OldLedgerTest {
     }
 
     @Test
-    void consentAfterTheElectionOutranksTheLedgerThatWasGivenUpAndCountsOnce() throws IOException {
+    void consentAfterTheElectionGivesAllThreeANewId() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
             completeAJobAndPutBack(cluster);
-            long beyondAllEarlier = NewHistory.termBeyond(0);
             cluster.reports = Map.of(NORTH, saw(cluster.lastTerm.progress()));
 
             Files.createFile(startUntilRefused(cluster).stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
 
-            Replica leading = NewLedgerTest.serving(cluster).ledger.replica();
-            assertThat(leading.info().getCurrentTerm()).isGreaterThan(beyondAllEarlier);
-            assertThat(new NewHistory(leading).isOrdered()).isFalse();
+            assertAllHaveANewId(cluster);
         }
     }
 
@@ -153,11 +149,11 @@ class OldLedgerTest {
     }
 
     @Test
-    @KnownIssue(value = "G25: a refused old disk outranks two newer ones, which resist it", symptom = "nobody serves")
     void twoNewerDisksServeBesideAnOldOneThatWasRefused() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
-            runOnOldDisksUntilRefused(cluster);
-            for (Node node : cluster.others(refused(cluster))) {
+            String last = runOnOldDisksUntilRefused(cluster);
+            Node old = refused(cluster);
+            for (Node node : cluster.others(old)) {
                 mountNewerDisks(node);
             }
 
@@ -166,7 +162,40 @@ class OldLedgerTest {
                                     .anyMatch(node -> node.leads() && !node.ledger.awaitsSites())))
                     .as("nobody serves")
                     .doesNotThrowAnyException();
+            cluster.leaderAmong(cluster.others(old)).ada().assertDrawn(last, 19, 1);
+            assertThat(old.ledger.replica().machine().hasGivenWay()).isFalse();
+
+            old.stop();
+            Folders.empty(old.stateDir.getParent());
+            old.start();
+            LostDiskTest.awaitServed(old, last);
+            assertThat(Folders.named(folder, "damaged-")).isEmpty();
         }
+    }
+
+    @Test
+    void aRetiredLedgerStaysRefusedWhileTheSiteThatKnewBetterIsDown() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            cluster.leader().ada().complete(1, 1);
+            Optional<SiteReport> north = saw(cluster.lastTerm.progress());
+            String later = completeAJobAndPutBack(cluster);
+            cluster.reports = Map.of(NORTH, north, SOUTH, saw(cluster.lastTerm.progress()));
+            startUntilRefused(cluster);
+            for (Node node : cluster.nodes) {
+                node.stop();
+            }
+
+            cluster.reports = Map.of(NORTH, north, SOUTH, Optional.empty());
+
+            NewLedgerTest.assertServesNothing(startUntilRefused(cluster), later);
+        }
+    }
+
+    private static void assertAllHaveANewId(Coordinators cluster) {
+        LedgerId id = NewLedgerTest.serving(cluster).ledger.replica().id().current();
+        assertThat(id).isNotEqualTo(LedgerId.FIRST).matches(own -> !own.retired());
+        assertThat(cluster.nodes)
+                .allMatch(node -> node.ledger.replica().id().all().equals(List.of(id)));
     }
 
     @Test
@@ -289,11 +318,10 @@ class OldLedgerTest {
     }
 
     @Test
-    void consentOutlastsARestartAndOutranksTheLedgerThatWasGivenUp() throws IOException {
+    void consentOutlastsARestart() throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
             cluster.leader().ada().complete(1, 1);
             completeAJobAndPutBack(cluster);
-            long beyondAllEarlier = NewHistory.termBeyond(0);
             cluster.reports = Map.of(SOUTH, Optional.empty());
             for (Node node : cluster.nodes) {
                 Path consent = Files.createFile(node.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
@@ -306,7 +334,7 @@ class OldLedgerTest {
             Ledger leading = NewLedgerTest.serving(cluster).ledger;
 
             assertThat(leading.valuesWithPrefix(HistoryLoss.KEY)).isNotEmpty();
-            assertThat(leading.replica().info().getCurrentTerm()).isGreaterThan(beyondAllEarlier);
+            assertAllHaveANewId(cluster);
         }
     }
 
@@ -430,7 +458,6 @@ class OldLedgerTest {
             Folders.copy(node.stateDir.getParent(), snapshotOf(node));
         }
         startAll(cluster);
-        // So that the newer marks have had more revisions than the old ones will gain.
         List<String> later = IntStream.range(0, 20)
                 .mapToObj(seed -> cluster.leader().ada().complete(seed, 1))
                 .toList();
@@ -455,6 +482,15 @@ class OldLedgerTest {
             }
             elected = startUntilRefused(cluster);
         }
+        // As after a long run, the peers have seen more revisions of each old mark than the newer one has had.
+        for (Node node : cluster.nodes) {
+            node.ledger.mark().discard(1_000_000);
+            node.ledger.replica().recoveryGuard().advanceMark();
+        }
+        await().until(() -> cluster.nodes.stream()
+                .allMatch(node -> cluster.others(node).stream()
+                        .allMatch(
+                                peer -> peer.ledger.replica().markOf(node.name).revision() > 1_000_000)));
         return later.getLast();
     }
 

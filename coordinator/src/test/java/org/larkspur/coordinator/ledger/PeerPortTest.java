@@ -26,7 +26,7 @@ class PeerPortTest {
         assertThatCode(() -> {
                     for (int i = 0; i < 300; i++) {
                         try (PeerPort port = new PeerPort(address, tls, Set.of(), new ProtocolVersion())) {
-                            port.serve((_, request) -> request);
+                            port.serve((_, _, request) -> request);
                             // Gives its thread the time to block in accept.
                             Thread.sleep(1);
                         }
@@ -39,7 +39,7 @@ class PeerPortTest {
     void silentStrangersKeepNoCoordinatorOut() throws IOException {
         SSLContext caller = tlsOf("caller");
         try (PeerPort port = new PeerPort(address, tlsOf("host"), Set.of("caller"), new ProtocolVersion())) {
-            port.serve((_, request) -> request);
+            port.serve((_, _, request) -> request);
 
             assertThatCode(() -> {
                         for (int stranger = 0; stranger < 300; stranger++) {

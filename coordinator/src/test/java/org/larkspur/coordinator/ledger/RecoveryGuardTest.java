@@ -133,7 +133,7 @@ class RecoveryGuardTest {
     @Test
     void anEntryThatItsOnlyHolderHasLostIsNotWaitedFor() throws IOException {
         Position tail = at(5, 5, 101);
-        PeerReport emptied = new PeerReport(tail, TermIndex.INITIAL_VALUE, 0, 0);
+        PeerReport emptied = new PeerReport(tail, TermIndex.INITIAL_VALUE, 0, 0, List.of());
         for (List<PeerReport> inTurn : List.of(List.of(emptied), List.of(report(tail, 0), emptied))) {
             Files.delete(MarkReceipt.fileFor(folder));
             assertThatThrownBy(this::restart).hasMessageContaining("1 of 2 peers");
@@ -157,7 +157,7 @@ class RecoveryGuardTest {
     }
 
     private static PeerReport report(Position position, long askersRevision) {
-        return new PeerReport(position, position.lastEntry(), 0, askersRevision);
+        return new PeerReport(position, position.lastEntry(), 0, askersRevision, List.of());
     }
 
     private void restart() throws IOException {

@@ -148,7 +148,7 @@ class SeededElectionsTest {
         List<PeerReport> reports = new ArrayList<>();
         for (ModelReplica peer : peersOf(node)) {
             if (peer.isUp() && random.nextInt(4) > 0) {
-                reports.add(peer.recoveryGuard.report(peer.witnessed[node.id]));
+                reports.add(peer.recoveryGuard.report(peer.witnessed[node.id], List::of));
                 node.witnessed[peer.id] =
                         Math.max(node.witnessed[peer.id], reports.getLast().revision());
             }

@@ -7,6 +7,7 @@ import static org.larkspur.coordinator.ledger.LostDiskTest.awaitServed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -112,7 +113,7 @@ class StateComparisonTest {
     }
 
     private static byte[] digestGivenBy(Node node) throws IOException, InterruptedException {
-        return node.ledger.replica().rpc().respond(PeerCall.DIGEST, new byte[0]);
+        return node.ledger.replica().rpc().respond(PeerCall.DIGEST, List.of(), new byte[0]);
     }
 
     private static boolean hasStopped(Node node) {
