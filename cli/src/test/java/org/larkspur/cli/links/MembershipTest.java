@@ -36,6 +36,7 @@ import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.federation.SiteHealth;
 import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.coordinator.ledger.HistoryLoss;
 import org.larkspur.protocol.Wire;
@@ -135,6 +136,18 @@ class MembershipTest {
         assertThat(opened("listed-again").versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
         leadWith(5, withoutLender2);
         assertWaits("unlisted-again");
+    }
+
+    @Test
+    void aScriptThatIsBeingPlannedOutlivesTheRemovalOfOneOfItsSites() throws Exception {
+        world.started().advance(3);
+        leadWith(2, withoutLender2);
+        assertThat(world.hub().health()).extracting(SiteHealth::site).contains(world.lender2.id);
+
+        world.remove(world.lender2);
+        world.hub().lead(3);
+
+        assertThat(world.hub().rates(world.lender2.id).roundTripSeconds()).isPositive();
     }
 
     @Test

@@ -120,7 +120,7 @@ final class DatasetHolders {
     }
 
     private void requireKnown(SiteId holder) {
-        if (roster.among(Set.of(holder)).findAny().isEmpty() && !removed.contains(holder)) {
+        if (roster.find(holder).isEmpty() && !removed.contains(holder)) {
             strangers.add(holder);
             throw RoundTripFailures.unlistedHolder(holder);
         }

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
@@ -40,6 +41,11 @@ final class Roster {
 
     Member get(SiteId site) {
         return Objects.requireNonNull(members.get(site), "not a site of the consortium");
+    }
+
+    /** Empty for a site that was removed, which an older catalog may still name. */
+    Optional<Member> find(SiteId site) {
+        return Optional.ofNullable(members.get(site));
     }
 
     /** Such a site is turned away like any that is not listed, so the jobs that need it wait as for one that is down. */

@@ -6,16 +6,12 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.larkspur.protocol.codec.NumberedVersion;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The latest publication that one of the site's disks or the ledger has seen, and that the site's own record lacks. Until the site has
  * those very rows and schemas again, or its operator has given them up, it serves nothing and deletes nothing.
  */
 final class MissedPublication {
-    private static final Logger LOG = LoggerFactory.getLogger(MissedPublication.class);
-
     private final VersionFiles files;
     private final Path folder;
     private Optional<NumberedVersion> missed = Optional.empty();
@@ -33,20 +29,6 @@ final class MissedPublication {
         }
         missed = Optional.of(seen);
         return true;
-    }
-
-    /** Whether the ledger's version is from before the site's upgrade, and its tables are among those that the site has replaced. */
-    boolean isLongReplaced(NumberedVersion seen, Secret siteSecret) {
-        VersionRecord record = files.record();
-        if (seen.number() != VersionRecord.UNNUMBERED || record.follows(seen) || get().isPresent()) {
-            return false;
-        }
-        try {
-            return ForgottenVersions.include(seen, record.tables(), siteSecret);
-        } catch (IOException e) {
-            LOG.warn("{} cannot be compared with the site's earlier tables: {}", seen.describe(), e.toString());
-            return false;
-        }
     }
 
     synchronized Optional<NumberedVersion> get() {

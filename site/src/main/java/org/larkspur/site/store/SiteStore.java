@@ -321,7 +321,7 @@ public final class SiteStore implements AutoCloseable {
 
     /** Takes note of a publication that the ledger has. Waits for no publisher. */
     public void compareWith(NumberedVersion recorded) {
-        if (!missed.isLongReplaced(recorded, settings.siteSecret()) && missed.compareWith(recorded)) {
+        if (missed.compareWith(recorded)) {
             behind().ifPresent(LOG::error);
             if (disks.tryLock()) {
                 try {

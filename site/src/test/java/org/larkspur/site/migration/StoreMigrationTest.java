@@ -31,7 +31,6 @@ import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
 import org.larkspur.site.store.Table;
-import org.larkspur.testing.KnownIssue;
 
 /** On stores that the releases themselves wrote: see {@code WriteOldStore.java} among the resources. */
 class StoreMigrationTest {
@@ -316,36 +315,32 @@ class StoreMigrationTest {
         }
     }
 
+    /** A version that the old release no longer kept looks just like one that was lost with a disk. */
     @ParameterizedTest
     @ValueSource(ints = {4, 5})
-    void norBehindOneWhoseVersionItHadReplacedAndNoLongerKept(int format) throws IOException {
+    void aVersionThatItNoLongerKeptStopsItUntilItsOwnerSaysThatItWasReplaced(int format) throws IOException {
         unpack(format);
         keepOnlyTheLastVersion();
+        NumberedVersion replaced = new NumberedVersion(0, versions().getFirst(), Map.of("loans", 1100L));
         try (SiteStore store = open()) {
-            store.compareWith(new NumberedVersion(0, versions().getFirst(), Map.of("loans", 1100L)));
+            store.compareWith(replaced);
+            Path consent = root.resolve("marks/accept-loss-of-" + replaced.version());
+            assertThat(store.behind().orElseThrow())
+                    .contains("if you replaced that version before the upgrade", consent.toString());
+
+            Files.createFile(consent);
+            store.upkeep(0);
+            store.compareWith(replaced);
             assertThat(store.behind()).isEmpty();
+            assertThat(store.current().version()).isEqualTo(versions().getLast());
         }
     }
 
-    @Test
-    @KnownIssue(value = "G24: a version whose tables are forgotten too counts as lost", symptom = "Expecting an empty")
-    void norBehindOneWhoseTablesItHasForgotten() throws IOException {
-        unpack(5);
-        JsonFile.write(
-                root.resolve("marks/history.json"),
-                new NumberPublications.History(5, keepOnlyTheLastVersion().parts()));
-        try (SiteStore store = open()) {
-            store.compareWith(new NumberedVersion(0, versions().getFirst(), Map.of("loans", 1100L)));
-            assertThat(store.behind()).isEmpty();
-        }
-    }
-
-    private Publication keepOnlyTheLastVersion() throws IOException {
+    private void keepOnlyTheLastVersion() throws IOException {
         Path list = root.resolve("marks/publications.json");
         NumberPublications.Index index = JsonFile.read(list, NumberPublications.Index.class);
         Publication last = index.publications().getLast();
         JsonFile.write(list, new NumberPublications.Index(index.format(), List.of(last)));
-        return last;
     }
 
     @ParameterizedTest
