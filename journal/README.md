@@ -987,3 +987,6 @@ One entry for each bug, under its id.
 
 ## Declarations in place of guesses, memory at safe sites, and joins
 
+- [5300](5300-each-site-lists-a-datasets-holders.md) Each site lists a dataset's holders
+- [5301](5301-a-ledger-has-an-id.md) A ledger has an id
+- [5302](5302-U13-and-three-limits.md) U13, and three known issues that were limits
