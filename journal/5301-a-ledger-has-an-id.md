@@ -27,7 +27,7 @@ which fails when the clock goes back. And old disks that the sites refused went 
 - The local cluster gave `accept-loss` to any emptied coordinator, also one of three that only had to catch up. That would now change the id while a peer is down, so it does so only if no coordinator has a log.
 - With all three given-up disks back, only the sites can tell, and they compared leader terms, which come from the clock. A site is now told the progress with its `TermOffsets` added, which never goes back.
 
-**Deleted.** `NewHistory`, Raft terms from the clock, and the second election after a consent. A new consortium of three starts one election sooner.
+**Deleted.** `NewHistory`, Raft terms from the clock, and the second election after a consent.
 
 **What stays.** A leader's own term is still the time at least, and a restore still gives up what the sites saw by that clock. A coordinator that is down for 15 s of a change must be emptied.
 Old disks that no site has refused have the same id as the newer ones. If they gain terms while no site runs, one of them beside two newer ones must still be emptied, as the log says. Nothing is lost meanwhile.

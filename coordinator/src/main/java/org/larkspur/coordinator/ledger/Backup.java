@@ -9,11 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
@@ -48,8 +48,8 @@ public final class Backup {
         }
     }
 
-    /** @param awaitSites whether some coordinator withholds its mark until it has heard every site */
-    private record Promises(List<Position> marks, boolean awaitSites) {}
+    /** @param withheld how many more coordinators will give theirs once they have heard every site */
+    private record Promises(List<Position> marks, int withheld) {}
 
     private final Path source;
     private final LedgerFolder sourceFolder;
@@ -169,7 +169,8 @@ public final class Backup {
                 return promises.marks().stream()
                         .reduce(Position.START, Position::orLater)
                         .lastEntry();
-            } else if (!promises.awaitSites()) {
+            } else if (2 * (promises.marks().size() + promises.withheld())
+                    <= config.members().size()) {
                 throw new MayBeBehind(
                         "too few coordinators answer, and know what they have stored, to tell whether this ledger is up to date");
             } else if (looks == MOST_LOOKS_FOR_SITES) {
@@ -182,8 +183,8 @@ public final class Backup {
 
     private static Promises ownPromise(LedgerConfig config) throws IOException {
         return SitesHeardLock.isHeld(config.stateDir())
-                ? new Promises(markOf(config).stream().toList(), false)
-                : new Promises(List.of(), true);
+                ? new Promises(markOf(config).stream().toList(), 0)
+                : new Promises(List.of(), 1);
     }
 
     private static MayBeBehind refusedAt(String coordinator) {
@@ -202,13 +203,13 @@ public final class Backup {
                                 config.address().getPort())
                         : config.address());
         List<Position> promises = new ArrayList<>();
-        Map<Doubt, String> doubts = new EnumMap<>(Doubt.class);
+        Map<String, Doubt> doubts = new TreeMap<>();
         members.forEach((name, address) -> {
             try (PeerClient client = new PeerClient(
                     name, address, config.credentials().sslContext(), new ProtocolVersion(), () -> own)) {
                 byte[] answer = client.call(PeerCall.PROMISED, new byte[0]);
                 if (answer.length == 1) {
-                    doubts.put(Doubt.values()[answer[0]], name);
+                    doubts.put(name, Doubt.values()[answer[0]]);
                 } else if (answer.length > 0) {
                     promises.add(Position.read(ByteBuffer.wrap(answer)));
                 }
@@ -216,10 +217,12 @@ public final class Backup {
                 // The others may be enough.
             }
         });
-        if (doubts.containsKey(Doubt.REFUSED)) {
-            throw refusedAt(doubts.get(Doubt.REFUSED));
+        for (Map.Entry<String, Doubt> doubt : doubts.entrySet()) {
+            if (doubt.getValue() == Doubt.REFUSED) {
+                throw refusedAt(doubt.getKey());
+            }
         }
-        return new Promises(promises, !doubts.isEmpty());
+        return new Promises(promises, doubts.size());
     }
 
     private static LedgerId idOf(LedgerConfig config) throws IOException {

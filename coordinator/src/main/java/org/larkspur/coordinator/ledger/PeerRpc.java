@@ -307,12 +307,12 @@ final class PeerRpc implements RaftServerRpc {
 
     private byte[] promised() throws IOException {
         Optional<Backup.Doubt> doubt = doubts.get();
-        if (doubt.isPresent()) {
+        Optional<Position> promised = recoveryGuard.promised();
+        if (doubt.filter(why -> why == Backup.Doubt.REFUSED || promised.isPresent())
+                .isPresent()) {
             return new byte[] {(byte) doubt.get().ordinal()};
         }
-        return recoveryGuard
-                .promised()
-                .map(position ->
+        return promised.map(position ->
                         position.writeTo(ByteBuffer.allocate(Position.BYTES)).array())
                 .orElse(new byte[0]);
     }
