@@ -990,3 +990,7 @@ One entry for each bug, under its id.
 - [5300](5300-each-site-lists-a-datasets-holders.md) Each site lists a dataset's holders
 - [5301](5301-a-ledger-has-an-id.md) A ledger has an id
 - [5302](5302-U13-and-three-limits.md) U13, and three known issues that were limits
+- [5700](5700-a-partner-stores-a-range-for-each-lender.md) A partner stores a range for each lender
+- [5701](5701-the-gate-counts-people.md) The gate counts people
+- [5702](5702-linking-and-private-matching.md) The link's protocol, and private matching
+- [5703](5703-U9-U10-U11-E13-columns-with-gaps.md) U9, U10, U11, E13: a partner's columns with gaps

@@ -7,6 +7,7 @@ import java.nio.DoubleBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -15,6 +16,9 @@ import org.larkspur.algebra.catalog.Schema;
 /** Another source's rows in ascending key order: sorted runs are written to a scratch file, and then merged. */
 public final class SortedRows implements RowSource {
     private static final int READ_BYTES = 1 << 18;
+
+    /** If there are so many runs that each could have less at hand, they are first merged into longer ones. */
+    private static final int LEAST_READ_BYTES = 1 << 14;
 
     private final RowSource source;
     private final Path scratch;
@@ -48,7 +52,18 @@ public final class SortedRows implements RowSource {
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE)) {
-            merge(file, writeRuns(file), sink);
+            List<Long> ends = writeRuns(file);
+            long start = 0;
+            for (int most = Math.max(2, memoryBytes / Math.max(rowBytes, LEAST_READ_BYTES)); ends.size() > most; ) {
+                List<Long> longer = new ArrayList<>();
+                for (int from = 0; from < ends.size(); from += most) {
+                    List<Long> some = ends.subList(from, Math.min(ends.size(), from + most));
+                    longer.add(appendMerged(file, start, some));
+                    start = some.getLast();
+                }
+                ends = longer;
+            }
+            merge(file, start, ends, sink);
         }
     }
 
@@ -60,9 +75,33 @@ public final class SortedRows implements RowSource {
         }
     }
 
-    private void merge(FileChannel file, List<Long> ends, Sink sink) throws IOException {
+    /** Makes one run of some, at the file's end, and returns where it ends. */
+    private long appendMerged(FileChannel file, long start, List<Long> ends) throws IOException {
+        ByteBuffer rows = ByteBuffer.allocate(rowsIn(READ_BYTES) * rowBytes).order(ByteOrder.nativeOrder());
+        file.position(file.size());
+        merge(file, start, ends, (key, cells, from) -> {
+            rows.putLong(key);
+            for (int at = from; at < from + width; at++) {
+                rows.putDouble(cells[at]);
+            }
+            if (!rows.hasRemaining()) {
+                drain(rows, file);
+            }
+        });
+        drain(rows, file);
+        return file.position();
+    }
+
+    private static void drain(ByteBuffer rows, FileChannel file) throws IOException {
+        for (rows.flip(); rows.hasRemaining(); ) {
+            file.write(rows);
+        }
+        rows.clear();
+    }
+
+    private void merge(FileChannel file, long first, List<Long> ends, Sink sink) throws IOException {
         PriorityQueue<Run> runs = new PriorityQueue<>(Comparator.comparingLong(run -> run.key));
-        long start = 0;
+        long start = first;
         for (long end : ends) {
             Run run = new Run(file, start, end, rowsIn(Math.min(READ_BYTES, memoryBytes / ends.size())) * rowBytes);
             if (run.advance()) {

@@ -46,7 +46,16 @@ public final class Catalog {
     }
 
     public Catalog(Collection<Holding> holdings, Map<SiteId, MaskedTerms> optIns) {
-        this(holdings, List.of(), List.of(), optIns, Set.of());
+        this(holdings, List.of(), optIns, Set.of());
+    }
+
+    /** Of sites that link nothing. */
+    public Catalog(
+            Collection<Holding> holdings,
+            Collection<Withheld> withheld,
+            Map<SiteId, MaskedTerms> optIns,
+            Set<SiteId> needApprovals) {
+        this(holdings, withheld, List.of(), optIns, needApprovals);
     }
 
     /** A dataset that one site withholds has no map, whatever the others tell of it. Nor has one that lacks a lender's range. */
