@@ -987,3 +987,4 @@ One entry for each bug, under its id.
 
 ## Declarations in place of guesses, memory at safe sites, and joins
 
+- [5000](5000-a-second-reading-of-K11-R7-R10.md) A second reading of K11, R7 and R10

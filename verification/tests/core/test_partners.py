@@ -82,6 +82,13 @@ def test_a_masked_product_that_is_all_rounding_is_refused(joined, product):
     expect.fails(joined.run(script, {}), "NUMERICALLY_UNSTABLE")
 
 
+@pytest.mark.parametrize("product", ["t(a) %*% b", "t(b) %*% a", "sum(a * b)", "t(a * 2) %*% (b / 1024)"])
+def test_so_is_one_whose_terms_cancel_only_as_doubles(joined, product):
+    """NumPy gives 1 for the first, and exact arithmetic 1.035."""
+    script = f'a = read("tenths"); b = read("trillions"); write(1 + {product}, "s")'
+    expect.fails(joined.run(script, {}), "NUMERICALLY_UNSTABLE")
+
+
 @pytest.mark.parametrize(
     "product",
     [

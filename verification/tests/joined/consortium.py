@@ -44,6 +44,8 @@ def make_tables() -> dict[str, np.ndarray]:
         "cleared": np.where(np.arange(ROWS) == ROWS - 1, 0, 1 - flags[:, 0])[:, None],
         "residuals": _residuals(loans[:, :6]),
         "spiked": np.where(np.arange(ROWS)[:, None] == ROWS - 7, 2e3, measured(1)),
+        "tenths": np.resize([0.1, 0.3, 0, 0], (ROWS, 1)),
+        "trillions": np.resize([3e12, -1e12, 0, 0], (ROWS, 1)),
     }
 
 
@@ -55,9 +57,9 @@ DENSE = X[:, :6]
 @contextmanager
 def joined_cluster(folder: Path, **options):
     data, keys = folder / "data", key_of(np.arange(ROWS))
-    for name in ("loans", "margins", "exposures"):
+    for name in ("loans", "margins", "exposures", "tenths"):
         write_split(data, name, TABLES[name], LENDERS)
-    for name in ("bureau", "dates", "flagged", "cleared", "spiked", "residuals"):
+    for name in ("bureau", "dates", "flagged", "cleared", "spiked", "residuals", "trillions"):
         write_csv(data / "credit" / f"{name}.csv", keys[::-1], TABLES[name][::-1])
     write_csv(data / "phones" / "telco.csv", keys, U)
     write_csv(data / "phones" / "strangers.csv", np.append(keys[:-1], keys[-1] + 1), U)

@@ -398,18 +398,6 @@ class ReorderedArithmeticTest {
     }
 
     @Test
-    @KnownIssue(
-            value = "R10: the zero of a single product across sites is taken for exact",
-            symptom = "to raise a throwable")
-    void soIsASingleProductThatOnlyRoundingMakesZero() {
-        consortium
-                .atLenders("a", table(1, (row, _) -> new double[] {0.1, 0.3, 0, 0}[row % 4]))
-                .atPartner("b", table(1, (row, _) -> new double[] {3e12, -1e12, 0, 0}[row % 4]));
-
-        scripts.assertFails(withPartner() + "B = 1 + t(read('a')) %*% read('b')", ErrorCode.NUMERICALLY_UNSTABLE);
-    }
-
-    @Test
     void largeAmountsAndAPartnersFlagThatShareNoRowGiveZero() throws InterruptedException {
         consortium
                 .atLenders("a", table(1, (row, _) -> row % 2 == 0 ? 250_000.25 + row : 0))

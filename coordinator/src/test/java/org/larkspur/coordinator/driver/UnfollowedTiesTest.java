@@ -64,15 +64,14 @@ class UnfollowedTiesTest {
                 """, ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
-    @Test
-    @KnownIssue(
-            value = "R7: where chaos seldom picks the other result, and ends within its loop, all the runs agree",
-            symptom = "to raise a throwable")
-    void soIsOneThatTheSameLoopSettles() {
-        on(0).assertFails("""
+    /** The pooled run picks the rare result on the last two books. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 837, 1247})
+    void oneThatTheSameLoopSettlesIsThePooledRunsOrRefused(int book) throws InterruptedException {
+        assertThat(isWrong(book, """
                 z = 0.3 + mean(x); B = 0
                 for (i in 1:260) { if (i <= 200) { z = 3.99 * z * (1 - z); B = 0.99749 - z } else B = tanh(3 * B) }
-                """, ErrorCode.NUMERICALLY_UNSTABLE);
+                """)).isFalse();
     }
 
     @Test
@@ -94,14 +93,14 @@ class UnfollowedTiesTest {
                         ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
-    /** A plain sum of this book's sorted rows gives that mean. */
-    @Test
-    @KnownIssue(value = "K11: the range of a cancelled mean can be too narrow", symptom = "to raise a throwable")
-    void aTestForWhatAnotherOrderOfTheRowsGivesIsRefused() {
-        on(208).assertFails("""
+    /** The mean is zero in exact arithmetic. A plain sum of book 208's sorted rows gives the value that is tested for. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 208})
+    void aTestForWhatAnotherOrderOfTheRowsGivesIsRightOrRefused(int book) throws InterruptedException {
+        assertThat(isWrong(book, """
                 k = 1
                 for (i in 1:9) { k = mean(atan(k + x)); B = 2 + (mean(k * (x - mean(x))) == 1.4217504488526581E-18) }
-                """, ErrorCode.NUMERICALLY_UNSTABLE);
+                """)).isFalse();
     }
 
     private static boolean isWrong(int book, String script) throws InterruptedException {
