@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import subprocess
 import sys
 import tempfile
 from contextlib import AbstractContextManager, nullcontext
@@ -11,6 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from ...harness.cluster import Cluster, running_cluster
+from ...harness.command import CommandFailed
 from ...harness.data import LoanData
 from ...tests.privacy.approvals import admitting_only, approve_all
 from . import figures
@@ -106,13 +108,16 @@ def benchmark(options: argparse.Namespace, scratch: Path) -> dict:
         print(f"running {len(jobs)} jobs ...", flush=True)
         burst = run_burst(cluster, arrivals, options.kill, options.timeout, options.force)
         print("auditing the boundary logs ...", flush=True)
-        return figures.figures(arrivals, burst, pooled, cluster.failed_audits())
+        return figures.figures(arrivals, burst, pooled, cluster.failed_audits(), options.rows)
 
 
 def main() -> int:
     options = parse_options()
     with tempfile.TemporaryDirectory(prefix="larkspur-bench-") as scratch:
-        result = benchmark(options, Path(scratch))
+        try:
+            result = benchmark(options, Path(scratch))
+        except (CommandFailed, subprocess.SubprocessError, OSError) as problem:
+            sys.exit(f"larkspur bench: {problem}")
     names = ("book", "mix", "rows", "seed", "jobs", "iterations", "coordinators")
     setting = {name: getattr(options, name) for name in names}
     setting |= {name: value for name in ("lenders", "approved") if (value := getattr(options, name))}

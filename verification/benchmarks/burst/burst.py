@@ -5,16 +5,20 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from pathlib import Path
 
 from ...harness.api import ENDED, Api, Outcome
 from ...harness.cluster import Cluster, eventually
 from .jobs import Logistic
 from .mixes import Arrival
 from .scripts import submission
-from .usage import Usage
+from .usage import Usage, metric_by_site
 
 LARGEST_LENDER = "lender-01"
 TRIPS_OF_A_PREDICTION = 12
+
+# What the API's client raises if no coordinator answers, or one denies a job that it has accepted.
+LOST = (TimeoutError, AssertionError)
 
 
 @dataclass(frozen=True)
@@ -32,6 +36,9 @@ class Burst:
     usage: Usage
     kill: Kill | None
     acceptance: float  # the longest that a job waited to be accepted
+    most_passes: float  # that one job joined at one site
+    silent_sites: list[str]  # those that gave no metrics afterwards
+    out_of_memory: list[str]  # the nodes that logged an OutOfMemoryError
 
 
 def run_burst(
@@ -42,7 +49,25 @@ def run_burst(
     outcomes, seconds, killed = analysts.run(timeout, kill)
     after = Usage.after(cluster)
     analysts.fetch_outputs(outcomes)
-    return Burst(outcomes, seconds, (after + killed.used if killed else after) - before, killed, analysts.acceptance())
+    passes = metric_by_site(cluster, cluster.sites, "larkspur_site_job_passes_most")
+    return Burst(
+        outcomes,
+        seconds,
+        (after + killed.used if killed else after) - before,
+        killed,
+        analysts.acceptance(),
+        most_passes=max(passes.values(), default=math.nan),
+        silent_sites=[site for site in cluster.sites if site not in passes],
+        out_of_memory=[node for node in cluster.nodes if _ran_out_of_memory(cluster.folder / "nodes" / node)],
+    )
+
+
+def _ran_out_of_memory(folder: Path) -> bool:
+    return any(b"OutOfMemoryError" in log.read_bytes() for log in folder.glob("output.log*"))
+
+
+def _lost(problem: Exception) -> dict:
+    return {"state": "FAILED", "error": {"code": "NO_ANSWER", "message": str(problem)}}
 
 
 class Analysts:
@@ -65,9 +90,15 @@ class Analysts:
         return max(analyst.accepted_after for analyst in self._all)
 
     def fetch_outputs(self, outcomes: list[Outcome]) -> None:
-        for analyst, outcome in zip(self._all, outcomes):
+        def fetch(analyst: _Analyst, outcome: Outcome) -> None:
             with analyst.api as api:
-                outcome.outputs = api.outputs(outcome.job)
+                try:
+                    outcome.outputs = api.outputs(outcome.job)
+                except LOST as problem:
+                    outcome.job |= _lost(problem)
+
+        with ThreadPoolExecutor(len(self._all)) as threads:
+            list(threads.map(fetch, self._all, outcomes))
 
 
 class _Clock:
@@ -102,6 +133,8 @@ class _Analyst:
             reply = self.api.submit(*self._submission, force=self.force, **self._sites)
             self.job_id, self.accepted_after = reply.body.get("id"), clock.now() - self.arrival.at
             job = self.api.wait(self.job_id, timeout) if reply.status == 202 else {"state": "FAILED", **reply.body}
+        except LOST as problem:
+            job = _lost(problem)
         finally:
             self.finished = True
         return Outcome(job, clock.now() - self.arrival.at)

@@ -52,26 +52,31 @@ def of_jobs(arrivals: list[Arrival], outcomes: list[Outcome], answers: list[dict
     }
 
 
-def figures(arrivals: list[Arrival], burst: Burst, pooled: PooledBatch, violations: dict) -> dict:
-    seen = of_jobs(arrivals, burst.outcomes, pooled.answers)
+def figures(arrivals: list[Arrival], burst: Burst, pooled: PooledBatch, violations: dict, rows: int) -> dict:
+    seen, cpu = of_jobs(arrivals, burst.outcomes, pooled.answers), burst.usage.cpu_by_group()
+    coordinators = [used for node, used in burst.usage.cpu.items() if node.startswith("coordinator")]
     return {
         "ratio": seen["waits"]["all"]["p99"] / pooled.seconds,
         "jobs_per_hour": sum(outcome.completed for outcome in burst.outcomes) / burst.seconds * 3600,
         "acceptance": burst.acceptance,
         "pooled": {name: value for name, value in vars(pooled).items() if name != "answers"} | {"valid": pooled.valid},
         "passes_over_largest_lender": burst.usage.passes[LARGEST_LENDER],
+        "most_passes_of_a_job": burst.most_passes,
         "bytes_read": burst.usage.scanned.total(),
-        "cpu_seconds": burst.usage.cpu_by_group(),
-        "leader_cpu_seconds": max(used for node, used in burst.usage.cpu.items() if node.startswith("coordinator")),
+        "cpu_seconds": cpu,
+        "lender_microseconds_a_row": 1e6 * cpu.get("lender", 0) / rows,
+        "leader_cpu_seconds": max(coordinators, default=0),
         "wan_bytes": {way: burst.usage.wan[way] for way in ("sent", "received")},
         "kill": burst.kill and {"node": burst.kill.node, "at": burst.kill.at, "downtime": burst.kill.downtime},
         "boundary_violations": violations,
+        "silent_sites": burst.silent_sites,
+        "out_of_memory": burst.out_of_memory,
         **seen,
     }
 
 
 def is_clean(result: dict) -> bool:
-    return not (result["failures"] or result["wrong_answers"] or result["boundary_violations"])
+    return not troubles(result)
 
 
 def troubled_jobs(result: dict) -> list[str]:
@@ -82,7 +87,10 @@ def troubled_jobs(result: dict) -> list[str]:
 
 
 def troubles(result: dict) -> list[str]:
-    return troubled_jobs(result) + [f"audit of {site}: {text}" for site, text in result["boundary_violations"].items()]
+    nodes = [f"{site} gave no metrics after the burst" for site in result["silent_sites"]]
+    nodes += [f"{node} logged an OutOfMemoryError" for node in result["out_of_memory"]]
+    audits = [f"audit of {site}: {text}" for site, text in result["boundary_violations"].items()]
+    return troubled_jobs(result) + nodes + audits
 
 
 def summary(result: dict) -> list[str]:
@@ -100,14 +108,18 @@ def summary(result: dict) -> list[str]:
         f"every job accepted within: {result['acceptance']:.1f} s",
         f"jobs per hour: {result['jobs_per_hour']:.0f}",
         f"passes over the largest lender: {result['passes_over_largest_lender']:.0f}",
+        f"most passes of a job: {result['most_passes_of_a_job']:.0f}",
         f"loops that ran ahead: {sum(bool((job['stats'] or {}).get('predicted_iterations')) for job in result['jobs'])}",
         f"bytes read: {result['bytes_read'] / 1e9:.1f} GB",
         "CPU seconds: " + ", ".join(f"{group} {seconds:.0f}" for group, seconds in result["cpu_seconds"].items()),
+        f"the lenders' CPU: {result['lender_microseconds_a_row']:.0f} µs a row",
         f"the busiest coordinator's CPU: {result['leader_cpu_seconds']:.0f} s",
         "WAN bytes: {:.1f} MB from the sites, {:.1f} MB to them".format(
             *(n / 1e6 for n in result["wan_bytes"].values())
         ),
         f"failed jobs: {sum(result['failures'].values())} {result['failures'] or ''}".rstrip(),
+        f"silent sites: {len(result['silent_sites'])} {' '.join(result['silent_sites'])}".rstrip(),
+        f"nodes out of memory: {len(result['out_of_memory'])} {' '.join(result['out_of_memory'])}".rstrip(),
         f"wrong answers: {result['wrong_answers']} (worst error {result['worst_error']:.1e})",
         f"boundary violations: {len(result['boundary_violations'])}",
         f"yardstick: {'valid' if pooled['valid'] else 'NOT VALID'}; {widest} stacked jobs take "

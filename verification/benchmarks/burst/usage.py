@@ -3,10 +3,13 @@
 import os
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from http.client import HTTPException
 from pathlib import Path
 
 from ...harness.cluster import Cluster
+from ...harness.command import CommandFailed
 
 TICKS = os.sysconf("SC_CLK_TCK")
 SITE_METRICS = ("larkspur_site_scanned_bytes_total", "larkspur_site_passes_total")
@@ -71,14 +74,34 @@ def _cpu(cluster: Cluster) -> Counter:
 
 
 def _process_seconds(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    """Zero for a process that has died."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    except OSError:
+        return 0
     return (int(fields[11]) + int(fields[12])) / TICKS
 
 
 def _scanned(cluster: Cluster, sites: list[str]) -> tuple[Counter, Counter]:
-    scanned, passes = (Counter({site: cluster.metric(site, name) for site in sites}) for name in SITE_METRICS)
+    scanned, passes = (metric_by_site(cluster, sites, name) for name in SITE_METRICS)
     return scanned, passes
 
 
+def metric_by_site(cluster: Cluster, sites: list[str], name: str) -> Counter:
+    """Without the sites that do not answer."""
+
+    def read(site: str) -> dict[str, float]:
+        try:
+            return {site: cluster.metric(site, name)}
+        except (OSError, HTTPException):
+            return {}
+
+    with ThreadPoolExecutor(max(1, len(sites))) as readers:
+        return Counter({site: value for found in readers.map(read, sites) for site, value in found.items()})
+
+
 def _wan(cluster: Cluster) -> Counter:
-    return sum(map(Counter, cluster.links().values()), Counter())
+    try:
+        return sum(map(Counter, cluster.links().values()), Counter())
+    except CommandFailed:
+        return Counter()

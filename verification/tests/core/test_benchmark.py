@@ -18,6 +18,7 @@ from ...benchmarks.burst.cohorts import Cohort, shared_cohorts
 from ...benchmarks.burst.jobs import Logistic, Pca, Ridge
 from ...benchmarks.burst.lenders import DATASETS, deal_to_lenders
 from ...benchmarks.burst.mixes import CLEANED, MISSING_SHARE, MIXES, mix
+from ...benchmarks.burst.plot import plot_of_waits
 from ...benchmarks.burst.pooled import pooled_batch
 from ...benchmarks.burst.scripts import submission
 from ...benchmarks.burst.tape import on_tape
@@ -102,7 +103,8 @@ def test_the_scripts_for_the_tape_and_their_pooled_batch_agree_with_one_job_at_a
     jobs = [arrival.job for arrival in arrivals]
     assert len({job.kind for job in jobs}) == len({job.design.preparation for job in jobs}) == 3
 
-    answers = pooled_batch(book, jobs, reuse=False).answers
+    pooled = pooled_batch(book, jobs, reuse=False)
+    answers = pooled.answers
     assert max(worst_error(answer, plain_numpy(job, book)) for job, answer in zip(jobs, answers, strict=True)) < 1e-11
 
     for site in book.sites.iterdir():
@@ -110,7 +112,17 @@ def test_the_scripts_for_the_tape_and_their_pooled_batch_agree_with_one_job_at_a
             shutil.rmtree(site)
     with running_cluster(tmp_path / "run", book.sites) as cluster:
         seen = figures.of_jobs(arrivals, run_burst(cluster, arrivals, kill=None, timeout=600).outcomes, answers)
-    assert not figures.troubled_jobs(seen)
+        assert not figures.troubled_jobs(seen)
+
+        victim = cluster.sites[0]
+        cluster.kill(victim)
+        with open(cluster.folder / "nodes" / victim / "output.log", "a") as log:
+            print("java.lang.OutOfMemoryError: Java heap space", file=log)
+        burst = run_burst(cluster, arrivals, kill=None, timeout=1)
+    result = figures.figures(arrivals, burst, pooled, {}, len(book["loans"]))
+    assert not figures.is_clean(result) and "<svg" in plot_of_waits(result, "")
+    lines = "\n".join(figures.summary(result))
+    assert all(f"{each}: 1 {victim}" in lines for each in ("silent sites", "out of memory")) and "failed jobs: 6" in lines
 
 
 def test_dealing_the_book_to_other_lenders_keeps_every_cell(tmp_path):
@@ -127,13 +139,14 @@ def test_a_short_burst_has_every_answer_right_and_the_referee_notices_a_wrong_on
     pooled = pooled_batch(book, [arrival.job for arrival in arrivals], reuse=False)
     burst = run_burst(consortium, arrivals, kill=None, timeout=1200)
 
-    result = figures.figures(arrivals, burst, pooled, consortium.failed_audits())
+    result = figures.figures(arrivals, burst, pooled, consortium.failed_audits(), len(book["loans"]))
     assert figures.is_clean(result), "\n".join(figures.troubles(result))
     assert 1 <= result["passes_over_largest_lender"] <= consortium.metric("lender-01", "larkspur_site_passes_total")
+    assert 1 <= result["most_passes_of_a_job"] and result["lender_microseconds_a_row"] > 0
     assert len("\n".join(figures.summary(result))) < 2000
 
     nudged = [{name: value * (1 + 1e-8) for name, value in pooled.answers[0].items()}, *pooled.answers[1:]]
-    assert figures.figures(arrivals, burst, replace(pooled, answers=nudged), {})["wrong_answers"] == 1
+    assert figures.figures(arrivals, burst, replace(pooled, answers=nudged), {}, 1)["wrong_answers"] == 1
 
 
 def test_a_running_consortium_agrees_with_a_reference_from_two_machines(tmp_path, request, consortium, seed):

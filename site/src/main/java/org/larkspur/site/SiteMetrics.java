@@ -35,6 +35,10 @@ final class SiteMetrics {
         gauge("spilled.bytes", "Intermediates on disk", scan(ScanGauges::spilledBytes));
         gauge("intermediates", "Intermediates held, in memory or spilled", scan(ScanGauges::intermediates));
         gauge("scan.consumers", "Fragments in the shared scan, or waiting for it", scan(ScanGauges::consumers));
+        gauge(
+                "job.passes.most",
+                "The most passes that one job has joined",
+                site -> site.evaluator().mostPassesOfAJob());
         gauge("versions", "Data versions held", site -> site.store().versionsHeld());
         gauge(
                 "kept.versions",

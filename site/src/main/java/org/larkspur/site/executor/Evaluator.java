@@ -285,6 +285,11 @@ public final class Evaluator implements AutoCloseable {
         return passes.isSharded() ? Long.MAX_VALUE : memory.roomForValues();
     }
 
+    /** In this process's own scan. */
+    public double mostPassesOfAJob() {
+        return scan.mostPassesOfAJob();
+    }
+
     public ScanGauges gauges() {
         return passes.including(scan.gauges(memory));
     }

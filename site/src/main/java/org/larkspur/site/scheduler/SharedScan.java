@@ -56,6 +56,7 @@ public final class SharedScan implements Scan {
     private final LongSupplier clock;
     private final boolean pauses;
     private final ScanMeter meter = new ScanMeter();
+    private final JobPasses jobPasses = new JobPasses();
     private final DiskWatch disks;
     private final CohortCache cohorts;
     private final int threadCount;
@@ -139,6 +140,11 @@ public final class SharedScan implements Scan {
                 consumers(),
                 meter.bytesPerSecond() * threadCount,
                 meter.flopsPerSecond() * threadCount);
+    }
+
+    /** The most passes that any one attempt has joined. */
+    public double mostPassesOfAJob() {
+        return jobPasses.most();
     }
 
     int consumers() {
@@ -394,6 +400,7 @@ public final class SharedScan implements Scan {
         long start = clock.getAsLong();
         long reading = worker.sweep(turn.block(), turn.slots());
         long nanos = clock.getAsLong() - start;
+        jobPasses.add(turn);
         lock.lock();
         try {
             scanning[thread] = null;
