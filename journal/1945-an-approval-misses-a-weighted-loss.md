@@ -1,5 +1,7 @@
 # An approval misses the path of a weighted loss
 
+*Superseded by [5003](5003-an-approval-covers-a-masked-loss.md).*
+
 ## The problem
 
 With `bench --seed 9801 --approved`, 4 of 80 descents are stepped that run ahead at open sites. The p99 wait goes from 96 s to 155 s.

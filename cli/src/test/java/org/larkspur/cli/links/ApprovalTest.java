@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,8 @@ import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Partial;
+import org.larkspur.algebra.fragment.PathPoints;
+import org.larkspur.algebra.fragment.PathTerms;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
@@ -102,6 +105,40 @@ class ApprovalTest {
     @Test
     void theLoopMayRunFarLongerThanAnyRehearsal() throws Exception {
         assertThat(answerTo(gradient(COHORT, memory(200)))).isInstanceOf(Cells.class);
+    }
+
+    /** Such a loss makes the descent ask for its path over all rows, with the mask as a weight. */
+    @Test
+    void aDescentThatRecordsAMaskedLossMayRunAhead() throws Exception {
+        String descent = """
+                X = read("loans"); y = X[, 2] > 10; inside = X[, 1] > 8; w = matrix(0, 3, 1); loss = 0
+                for (i in 1:20) {
+                  z = X %*% w; loss = sum((log(1 + exp(z)) - y * z) * inside)
+                  w = w - 1e-6 * t(X) %*% ((sigmoid(z) - y) * inside)
+                }
+                write(w, "w"); write(loss, "loss")
+                """;
+        Approver.Draft draft = Approver.draft(
+                Subject.of(descent, Map.of()),
+                Script.compile(descent),
+                Map.of(),
+                world.hub().catalog());
+        JsonFile.write(site.root.resolve("descent.json"), draft.approval());
+        admitOnly("descent.json");
+        job = open("descent", descent, Map.of());
+        RowExpr label = X.select(1).zip(BinaryOp.GREATER, RowExpr.constant(10));
+        Function<RowExpr, Fragment> weighted = weight -> new Fragment.LogisticPath(
+                Cohort.allOf(LOANS),
+                X,
+                label,
+                weight,
+                RowExpr.constant(0),
+                new PathPoints(Matrix.column(0.03, -0.02, 0.01)),
+                new PathTerms(true, false, 512, 0, 0));
+
+        assertThat(answerTo(weighted.apply(COHORT.filters().getFirst()))).isInstanceOf(Cells.class);
+        assertThat(answerTo(weighted.apply(above(9).filters().getFirst()))).isEqualTo(Refusal.NOT_ADMITTED);
+        assertThat(answerTo(weighted.apply(RowExpr.ONE))).isEqualTo(Refusal.NOT_ADMITTED);
     }
 
     @Test

@@ -20,11 +20,8 @@ import org.larkspur.language.Rehearsal;
 import org.larkspur.language.Scenario;
 import org.larkspur.language.Speculation;
 import org.larkspur.language.machine.Script;
-import org.larkspur.planner.ModelQuestions;
 import org.larkspur.planner.cost.DryRun;
 import org.larkspur.planner.cost.GramFamily;
-import org.larkspur.planner.loops.LogisticAggregate;
-import org.larkspur.planner.loops.LogisticReader;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.physical.Aggregate;
 import org.larkspur.planner.physical.CallSite;
@@ -75,7 +72,7 @@ final class PossibleFragments {
     boolean rehearse(Catalog catalog, Scenario scenario, Consumer<Sent> audience) {
         SiteGroups groups = new SiteGroups(catalog);
         Lowering lowering = new Lowering(groups);
-        LogisticReader descents = new LogisticReader();
+        PossiblePaths descents = new PossiblePaths(groups);
         Map<Integer, Integer> turns = new HashMap<>();
         Rehearsal rehearsal = script.rehearse(args, catalog, Speculation.ON, scenario);
         try {
@@ -89,10 +86,7 @@ final class PossibleFragments {
                         maskedSides(fragment, groups)
                                 .forEach(side -> audience.accept(new Sent(side, demand.line(), turn, true)));
                     });
-                    descents.read(asked)
-                            .ifPresent(found -> aheadOf(found, origin, groups)
-                                    .forEach(fragment -> audience.accept(
-                                            new Sent(fragment, demand.line(), turn, true, Optional.of(asked)))));
+                    descents.hear(asked, origin, turn).forEach(audience);
                     demand.supply(Matrix.filled(asked.resultRows(), asked.resultCols(), 0));
                 }
             }
@@ -100,11 +94,6 @@ final class PossibleFragments {
         } catch (LarkspurException impossibleScenario) {
             return false;
         }
-    }
-
-    private static List<Fragment> aheadOf(LogisticAggregate found, CallSite origin, SiteGroups groups) {
-        ModelQuestions questions = new ModelQuestions(found.model(), origin, groups);
-        return found.isGradientOfColumns() && questions.cover(found) ? questions.examples() : List.of();
     }
 
     /** What the two sites are sent in place of a table that spans them. */
