@@ -988,3 +988,6 @@ One entry for each bug, under its id.
 ## Declarations in place of guesses, memory at safe sites, and joins
 
 - [5000](5000-a-second-reading-of-K11-R7-R10.md) A second reading of K11, R7 and R10
+- [5001](5001-carry-the-product-with-the-residual.md) Carry the product with a carried residual
+- [5002](5002-a-mean-is-good-to-a-few-places.md) A compensated mean is good to a few last places
+- [5003](5003-an-approval-covers-a-masked-loss.md) An approval covers the path of a masked loss

@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
@@ -21,7 +23,6 @@ import org.larkspur.language.Rounding;
 import org.larkspur.language.SolverLoop;
 import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.kept.LiveValue;
-import org.larkspur.planner.physical.Aggregate;
 import org.larkspur.planner.physical.CallSite;
 import org.larkspur.planner.physical.Lowering;
 import org.larkspur.planner.physical.PlanNode;
@@ -38,6 +39,7 @@ public final class PlannedRun {
     private final Replanner replanner;
     private final PremiseChecks premises = new PremiseChecks();
     private final NodeExecutor executor;
+    private final CarriedProducts carried;
     private final Deque<NodeExecutor.Step> open = new ArrayDeque<>();
     private final List<NodeExecutor.Step> asking = new ArrayList<>();
     /** Stands for the rewrites in the job's account, which must not keep them alive. */
@@ -53,6 +55,7 @@ public final class PlannedRun {
         this.lowering = lowering;
         this.replanner = replanner;
         this.executor = new NodeExecutor(rounding, replanner, premises);
+        this.carried = new CarriedProducts(lowering, rounding);
     }
 
     /**
@@ -166,6 +169,11 @@ public final class PlannedRun {
         return executor.reordered();
     }
 
+    /** The first aggregates, as the script wrote them, that were answered by column sums which the sites took with compensation. */
+    public Set<Lineage> compensatedSums() {
+        return executor.compensatedSums();
+    }
+
     /** If some stage has regrouped the terms of products so far, the forcing that does without it. */
     public Optional<Forcing> withoutRegrouping() {
         return premises.regroupingStage().map(replanner::restartWithout);
@@ -190,8 +198,10 @@ public final class PlannedRun {
                 for (Demand demand :
                         lowering.separated(demands.stream().map(listener).toList(), replanner.stages())) {
                     CallSite origin = CallSite.of(demand.line(), demand.fragment());
-                    Aggregate aggregate = lowering.lower(origin, demand.fragment(), replanner.stages());
-                    executor.start(demand, replanner.route(aggregate)).ifPresent(open::add);
+                    CarriedProducts.Asked asked =
+                            carried.of(lowering.lower(origin, demand.fragment(), replanner.stages()));
+                    executor.start(demand, replanner.route(asked.aggregate()), asked.fromTables())
+                            .ifPresent(open::add);
                     PlanningBudget.hold(rewrites, lowering.bytesRemembered());
                 }
             }

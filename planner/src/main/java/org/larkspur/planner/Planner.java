@@ -13,6 +13,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Rehearsal;
@@ -72,6 +73,10 @@ public final class Planner {
 
     public Explanation explain(Forcing forcing) {
         return explain(forcing, Optional::empty);
+    }
+
+    public long rowsOf(DatasetName dataset) {
+        return groups.of(dataset).rows();
     }
 
     public Script script() {

@@ -50,7 +50,7 @@ final class ProvenRun {
         Replay(Optional<RangeObserver> claims) {
             ranges = new ProvenRanges(
                     bound,
-                    Optional.of(measured),
+                    Optional.of(new ProvenRanges.Beside(measured, traced.plainSums())),
                     claims.map(observer -> new ProvenRanges.Scored(
                             aggregate -> run.asLoss(aggregate, ProvenRun.this::heldOut), observer)),
                     run);

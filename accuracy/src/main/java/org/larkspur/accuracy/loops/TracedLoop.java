@@ -7,11 +7,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.larkspur.accuracy.ReplySource;
+import org.larkspur.accuracy.proof.PlainSumErrors;
 import org.larkspur.accuracy.proof.ProvenRanges;
 import org.larkspur.accuracy.proof.Recognition;
 import org.larkspur.accuracy.proof.Recurrence;
 import org.larkspur.accuracy.proof.Unproved;
 import org.larkspur.accuracy.ranges.AggregateHistory;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Demand;
@@ -19,6 +21,7 @@ import org.larkspur.language.Execution;
 import org.larkspur.language.Rounding;
 import org.larkspur.planner.ModelQuestions;
 import org.larkspur.planner.Plan;
+import org.larkspur.planner.PlannedRun;
 import org.larkspur.planner.Planner;
 import org.larkspur.planner.loops.LogisticAggregate;
 
@@ -42,6 +45,7 @@ final class TracedLoop {
     /** How often each was taken before it rested on the loop, as one is in the first turn. */
     private final Map<AggregateHistory.Kind, Integer> apartFromLoop = new HashMap<>();
 
+    private Set<Lineage> compensated = Set.of();
     private int pointsBesideOthers;
     private int stepsScored;
     private boolean writesScores;
@@ -57,10 +61,9 @@ final class TracedLoop {
     /** With the true values of the aggregates that do not rest on the loop. */
     static TracedLoop of(Planner planner, Plan plan, ReplySource source) {
         TracedLoop loop = new TracedLoop(planner);
-        LoopSites.finish(
-                planner.start(plan, Rounding.NONE, loop.run.makingUp(loop::sorts)),
-                source,
-                LoopSites.MOST_OTHER_ROUNDS);
+        PlannedRun planned = planner.start(plan, Rounding.NONE, loop.run.makingUp(loop::sorts));
+        LoopSites.finish(planned, source, LoopSites.MOST_OTHER_ROUNDS);
+        loop.compensated = planned.compensatedSums();
         return loop.complete();
     }
 
@@ -124,6 +127,11 @@ final class TracedLoop {
     /** Whether an output rests on an aggregate of the loop's values, other than a gradient or a loss. */
     boolean writesScores() {
         return writesScores;
+    }
+
+    /** For one run. */
+    PlainSumErrors plainSums() {
+        return new PlainSumErrors(compensated, planner::rowsOf);
     }
 
     Recognition recognition() {

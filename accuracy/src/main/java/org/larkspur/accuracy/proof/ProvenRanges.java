@@ -24,7 +24,7 @@ import org.larkspur.planner.loops.Score;
 /** Gives one run of a script the ranges that a proof of its descent leaves, and notes how wide those of its outputs are. */
 public final class ProvenRanges implements RangeObserver, Rounding {
     private final LoopErrors turns;
-    private final Optional<RangeObserver> others;
+    private final Optional<Beside> others;
     private final Optional<Scored> scored;
     private final Loop loop;
     private final SentValues sent = new SentValues();
@@ -46,6 +46,9 @@ public final class ProvenRanges implements RangeObserver, Rounding {
         Set<Double> clamps();
     }
 
+    /** Bounds the aggregates that do not rest on the loop. */
+    public record Beside(RangeObserver measured, PlainSumErrors sums) {}
+
     /** Bounds the other aggregates that rest on the loop's values: a loss by its gradient, and all else by ranges. */
     public record Scored(Function<Fragment, Optional<HeldOutLoss>> losses, RangeObserver ranges) {}
 
@@ -53,7 +56,7 @@ public final class ProvenRanges implements RangeObserver, Rounding {
      * @param others gives the ranges of the aggregates beside the loop. Without it they are exact
      * @param scored without it, those aggregates may be anything
      */
-    public ProvenRanges(LoopErrors turns, Optional<RangeObserver> others, Optional<Scored> scored, Loop loop) {
+    public ProvenRanges(LoopErrors turns, Optional<Beside> others, Optional<Scored> scored, Loop loop) {
         this.turns = turns;
         this.others = others;
         this.scored = scored;
@@ -90,7 +93,7 @@ public final class ProvenRanges implements RangeObserver, Rounding {
         scored.ifPresent(bounds -> bounds.ranges.broadcasts(value, samples));
         if (!values.restsOnLoop(value)) {
             values.broadcasts(value);
-            others.ifPresent(observer -> observer.broadcasts(value, samples));
+            others.ifPresent(beside -> beside.measured.broadcasts(value, samples));
         }
     }
 
@@ -110,7 +113,8 @@ public final class ProvenRanges implements RangeObserver, Rounding {
                         .map(ranges -> values.note(ranges, Norms.ofRanges(ranges)))
                         .orElseGet(() -> values.unbounded(answer));
             }
-            return others.map(observer -> observer.aggregate(aggregate, answer, place))
+            return others.map(beside ->
+                            beside.sums.narrowed(aggregate, beside.measured.aggregate(aggregate, answer, place), sent))
                     .orElseGet(() -> RangedMatrix.exact(answer));
         });
     }

@@ -2,6 +2,7 @@ package org.larkspur.accuracy.proof;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ final class RowErrors {
     static final double MOST_RELATIVE = 0x1p-20;
 
     private final SentValues sent;
+    private final DoubleUnaryOperator radii;
     private final RowMemo<List<Cell>> memo = new RowMemo<>(this::ofStep);
     private final List<Matrix> factors = new ArrayList<>();
 
@@ -65,7 +67,17 @@ final class RowErrors {
     }
 
     RowErrors(SentValues sent) {
+        this(sent, sent::radiusOf);
+    }
+
+    private RowErrors(SentValues sent, DoubleUnaryOperator radii) {
         this.sent = sent;
+        this.radii = radii;
+    }
+
+    /** For the recipes of one aggregate. A later value with the same bits, as a filled column's mean has, may then be wider. */
+    static RowErrors forOneUse(SentValues sent) {
+        return new RowErrors(sent, sent::radiusSoFar);
     }
 
     List<Cell> of(RowExpr recipe) {
@@ -135,7 +147,7 @@ final class RowErrors {
     }
 
     private Cell constant(double value) {
-        return Cell.of(value, sent.radiusOf(value));
+        return Cell.of(value, radii.applyAsDouble(value));
     }
 
     private static Cell unary(UnaryOp function, Cell input) {

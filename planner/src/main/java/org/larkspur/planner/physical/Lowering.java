@@ -96,6 +96,30 @@ public final class Lowering {
         return new Aggregate(origin, written, fragment, premises, pieces, bilinear);
     }
 
+    /** The aggregate with the tables of another product in place of its own, if that needs none that it does not. */
+    public Optional<Aggregate> withTablesOf(Fragment part, Aggregate whole) {
+        return hoistGram
+                .apply(part)
+                .filter(found ->
+                        !found.needs().isEmpty() && found.needs().stream().allMatch(need -> isCovered(need, whole)))
+                .map(found -> new Aggregate(
+                        whole.origin(),
+                        whole.written(),
+                        whole.rewritten(),
+                        whole.premises(),
+                        whole.pieces(),
+                        Optional.of(found)));
+    }
+
+    private static boolean isCovered(Coverage need, Aggregate whole) {
+        return whole.needs().stream().anyMatch(had -> had.key().equals(need.key()) && had.covers(need));
+    }
+
+    /** Whether the value changes with a model's coefficients. */
+    public boolean isFitted(RowExpr value) {
+        return traits.of(value).fitted();
+    }
+
     /** A value that the script made at a line, in the form in which these stages send it. */
     public LiveValue live(RowExpr value, int line, Materialization materialization, Set<Stage> stages) {
         return new LiveValue(line, materialization.at(line), cohort -> rules.apply(stages, cohort, value));
