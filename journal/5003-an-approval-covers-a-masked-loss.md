@@ -9,5 +9,5 @@ Four of the burst's 80 descents were stepped, and set its p99 under approvals at
 is the bare refusal for a score beyond the limit. The approved script tells the same when it is stepped: its coefficients are open, and its loss is NaN if any row's score overflows.
 The weight itself is bound, so another mask, or none, is still not admitted. `ApprovalTest` asserts all three.
 
-**What it gains alone.** On one lender of the tape under approvals, the two such jobs that the gate admits ran ahead in 15 and 14 round trips. Stepped, each takes over 300.
+**What it gains alone.** On one lender of the tape under approvals, three such jobs ran ahead in 12 to 15 round trips. Stepped, each takes over 300.
 An approval that was drafted before goes on working, and its job is stepped.

@@ -994,3 +994,5 @@ One entry for each bug, under its id.
 - [5300](5300-each-site-lists-a-datasets-holders.md) Each site lists a dataset's holders
 - [5301](5301-a-ledger-has-an-id.md) A ledger has an id
 - [5302](5302-U13-and-three-limits.md) U13, and three known issues that were limits
+- [5004](5004-the-prepared-column.md) The interface of a prepared column
+- [5005](5005-the-certificate.md) The interface of a version's certified groups
