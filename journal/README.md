@@ -987,6 +987,10 @@ One entry for each bug, under its id.
 
 ## Declarations in place of guesses, memory at safe sites, and joins
 
+- [5000](5000-a-second-reading-of-K11-R7-R10.md) A second reading of K11, R7 and R10
+- [5001](5001-carry-the-product-with-the-residual.md) Carry the product with a carried residual
+- [5002](5002-a-mean-is-good-to-a-few-places.md) A compensated mean is good to a few last places
+- [5003](5003-an-approval-covers-a-masked-loss.md) An approval covers the path of a masked loss
 - [5300](5300-each-site-lists-a-datasets-holders.md) Each site lists a dataset's holders
 - [5301](5301-a-ledger-has-an-id.md) A ledger has an id
 - [5302](5302-U13-and-three-limits.md) U13, and three known issues that were limits
@@ -994,3 +998,5 @@ One entry for each bug, under its id.
 - [5701](5701-the-gate-counts-people.md) The gate counts people
 - [5702](5702-linking-and-private-matching.md) The link's protocol, and private matching
 - [5703](5703-U9-U10-U11-E13-columns-with-gaps.md) U9, U10, U11, E13: a partner's columns with gaps
+- [5004](5004-the-prepared-column.md) The interface of a prepared column
+- [5005](5005-the-certificate.md) The interface of a version's certified groups
