@@ -5,7 +5,7 @@ interleave and repeat, and a bureau knows about 85% of the borrowers and many ot
 
 ## The alignment
 
-`algebra.catalog.Alignment` says where one caller's rows lie among a host's. **It is always one range of the host's rows, in the caller's order**, so a masked protocol still reads
+`algebra.catalog.RowAlignment` says where one caller's rows lie among a host's. **It is always one range of the host's rows, in the caller's order**, so a masked protocol still reads
 `first_row` and `rows` and nothing else.
 
 | | `ByKeys` | `Linked` |

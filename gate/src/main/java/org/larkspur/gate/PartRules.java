@@ -28,18 +28,32 @@ public record PartRules(int threshold) {
         private final Variety[] hidingValues;
         private long rows;
 
+        /** Of the rows that are no misses. Null unless there are rewrites and a summed column. */
+        private final Variety known;
+
+        private long misses;
+
         private Count(Term term, int rewrites) {
             boolean sumsColumn = term != Term.ONE;
             this.term = term;
             this.values = sumsColumn ? new Variety(threshold) : null;
+            this.known = sumsColumn && rewrites > 0 ? new Variety(threshold) : null;
             this.hiding = new long[rewrites];
             this.hidingValues = new Variety[sumsColumn ? rewrites : 0];
             Arrays.setAll(hidingValues, _ -> new Variety(threshold));
         }
 
-        /** @param value that of the summed column, if there is one */
-        public void add(double value) {
+        /**
+         * @param value that of the summed column, if there is one
+         * @param isMiss whether the row is one of a linked range whose borrower the partner lacks. It tells of nobody, so it neither hides a
+         *     change nor needs hiding
+         */
+        public void add(double value, boolean isMiss) {
             rows++;
+            misses += isMiss ? 1 : 0;
+            if (known != null && !isMiss) {
+                known.add(value, 1);
+            }
             if (values != null) {
                 values.add(value, 1);
             }
@@ -60,14 +74,17 @@ public record PartRules(int threshold) {
         /** Whether enough of the rows are new to hide any that each rewrite has dropped or changed. */
         public boolean hidesChanges() {
             return hiding.length == 0
+                    || misses == rows
                     || (LongStream.of(hiding).allMatch(own -> own >= threshold)
                             && Arrays.stream(hidingValues)
-                                    .allMatch(own -> values.constant() || !(own.constant() || hasExceptions(own))));
+                                    .allMatch(own -> known.constant() || !(own.constant() || hasExceptions(own))));
         }
 
         /** No further row can make it fail. */
         public boolean isFull() {
-            return (values == null ? rows >= threshold : values.varied()) && hidesChanges();
+            return (values == null ? rows >= threshold : values.varied())
+                    && (misses == 0 || (known == null ? misses < rows : known.varied()))
+                    && hidesChanges();
         }
 
         private boolean hasExceptions(Variety some) {

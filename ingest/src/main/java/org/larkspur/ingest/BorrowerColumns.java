@@ -10,11 +10,11 @@ import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Schema;
 
 /**
- * The last four columns of a stored table whose rows name their borrowers. No job sees them. Three hold the {@link Borrower}. In a table
+ * The last four columns of a stored table whose rows name their borrowers. No job sees them. Three hold the {@link BorrowerHash}. In a table
  * from a file, the fourth has the last digits of the identifier, which tell whether the rows are in the order of their borrowers.
  */
 public final class BorrowerColumns {
-    public static final int COUNT = Borrower.CELLS + 1;
+    public static final int COUNT = BorrowerHash.CELLS + 1;
 
     /** What a draft takes for the column of borrowers. */
     static final String USUAL_NAME = "borrower";
@@ -56,7 +56,9 @@ public final class BorrowerColumns {
                 .mapToObj(at ->
                         new FormatReader.Field(column, Column.Kind.TEXT, Set.of(), Set.of(SchemaFile.ANY), text -> {
                             String identifier = identifierIn(text, marks);
-                            return at < Borrower.CELLS ? Borrower.of(identifier).cell(at) : lastDigits(identifier);
+                            return at < BorrowerHash.CELLS
+                                    ? BorrowerHash.of(identifier).cell(at)
+                                    : lastDigits(identifier);
                         }))
                 .toList();
     }

@@ -61,19 +61,20 @@ final class OnePerBorrower implements RowSource {
                 rows.hasKeys()
                         ? sink
                         : (_, cells, from) ->
-                                sink.accept(Borrower.in(cells, from + at).high(), cells, from));
+                                sink.accept(BorrowerHash.in(cells, from + at).high(), cells, from));
     }
 
     private void requireDistinct(Path scratch) throws IOException {
-        List<FormatReader.Field> fields = BorrowerColumns.fields(column, reader).subList(0, Borrower.CELLS);
+        List<FormatReader.Field> fields = BorrowerColumns.fields(column, reader).subList(0, BorrowerHash.CELLS);
         RowSource borrowers = RowSource.of(
-                Borrower.CELLS,
+                BorrowerHash.CELLS,
                 sink -> reader.read(
                         fields,
-                        (_, cells, from) -> sink.accept(Borrower.in(cells, from).high(), cells, from)));
-        List<Borrower> alike = new ArrayList<>();
+                        (_, cells, from) ->
+                                sink.accept(BorrowerHash.in(cells, from).high(), cells, from)));
+        List<BorrowerHash> alike = new ArrayList<>();
         new SortedRows(borrowers, scratch, SORT_BYTES).sendTo((high, cells, from) -> {
-            Borrower next = Borrower.in(cells, from);
+            BorrowerHash next = BorrowerHash.in(cells, from);
             alike.removeIf(other -> other.high() != high);
             if (alike.contains(next)) {
                 throw repeatOf(next);
@@ -85,11 +86,11 @@ final class OnePerBorrower implements RowSource {
     }
 
     /** Only a reader knows the line of a cell, so the file is read once more. */
-    private ImportException repeatOf(Borrower repeated) throws IOException {
+    private ImportException repeatOf(BorrowerHash repeated) throws IOException {
         MissingMarks marks = new MissingMarks(reader.format());
-        Set<Borrower> seen = new HashSet<>();
+        Set<BorrowerHash> seen = new HashSet<>();
         FormatReader.Field watching = new FormatReader.Field(column, Column.Kind.TEXT, Set.of(), Set.of(), text -> {
-            if (Borrower.of(BorrowerColumns.identifierIn(text, marks)).equals(repeated) && !seen.add(repeated)) {
+            if (BorrowerHash.of(BorrowerColumns.identifierIn(text, marks)).equals(repeated) && !seen.add(repeated)) {
                 throw new BadCell("repeats an earlier borrower", "A dataset that is linked has one row for each");
             }
             return 0;

@@ -33,7 +33,7 @@ class BorrowerTest {
 
         assertThat(BorrowerColumns.without(new Schema(export.columns())).columns())
                 .containsExactly(Column.number("spent"));
-        assertThat(borrowersOf(export)).containsOnly(Borrower.of("Ann Lee"), Borrower.of("Bo Chen"));
+        assertThat(borrowersOf(export)).containsOnly(BorrowerHash.of("Ann Lee"), BorrowerHash.of("Bo Chen"));
         assertThat(Files.readString(folder.resolve("loans.schema.json")))
                 .contains("\"borrower\" : \"Borrower\"")
                 .doesNotContain("Ann");
@@ -48,8 +48,8 @@ class BorrowerTest {
 
     @Test
     void aNumberIsOnePersonHoweverAFileStoresIt() throws Exception {
-        List<Borrower> expected =
-                LongStream.range(100, 103).mapToObj(Borrower::ofKey).toList();
+        List<BorrowerHash> expected =
+                LongStream.range(100, 103).mapToObj(BorrowerHash::ofKey).toList();
         for (String type : List.of("BIGINT", "DOUBLE", "VARCHAR")) {
             Path own = withSchema(folder.resolve(type));
             parquet(
@@ -105,7 +105,8 @@ class BorrowerTest {
 
         assertThat(rows.hasKeys()).isTrue();
         assertThat(keys)
-                .containsExactly(Borrower.of("p0").high(), Borrower.of("p1").high());
+                .containsExactly(
+                        BorrowerHash.of("p0").high(), BorrowerHash.of("p1").high());
     }
 
     private RowSource onePerBorrower(Path file) throws IOException {
@@ -118,9 +119,9 @@ class BorrowerTest {
                 .getParent();
     }
 
-    private static List<Borrower> borrowersOf(Export export) {
+    private static List<BorrowerHash> borrowersOf(Export export) {
         return export.rows().values().stream()
-                .map(row -> Borrower.in(
+                .map(row -> BorrowerHash.in(
                         row.stream().mapToDouble(cell -> cell).toArray(), row.size() - BorrowerColumns.COUNT))
                 .toList();
     }

@@ -20,7 +20,7 @@ import org.bouncycastle.crypto.hash2curve.HashToEllipticCurve;
 import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.bouncycastle.util.Arrays;
 import org.bouncycastle.util.BigIntegers;
-import org.larkspur.ingest.Borrower;
+import org.larkspur.ingest.BorrowerHash;
 import org.larkspur.protocol.masked.CpuThrottle;
 
 /**
@@ -66,7 +66,7 @@ final class BlindTags {
 
     private BlindTags() {}
 
-    static byte[] pointOf(Borrower borrower) {
+    static byte[] pointOf(BorrowerHash borrower) {
         byte[] message = ByteBuffer.allocate(2 * Long.BYTES)
                 .putLong(borrower.high())
                 .putLong(borrower.low())

@@ -12,7 +12,7 @@ import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.ingest.Borrower;
+import org.larkspur.ingest.BorrowerHash;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.protocol.LinkWire;
@@ -206,7 +206,7 @@ final class LinkCalls implements AutoCloseable {
     private static void send(LinkSession session, RowSource borrowers, long fromRow) throws IOException {
         ByteBuffer chunk = ByteBuffer.allocate(LinkSession.CHUNK_BYTES);
         borrowers.sendTo((position, cells, from) -> {
-            Borrower borrower = Borrower.in(cells, from);
+            BorrowerHash borrower = BorrowerHash.in(cells, from);
             if (position >= fromRow
                     && !chunk.putLong(borrower.high()).putLong(borrower.low()).hasRemaining()) {
                 session.sendItems("borrowers", chunk, BORROWER_BYTES);

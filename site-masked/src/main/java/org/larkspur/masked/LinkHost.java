@@ -14,7 +14,7 @@ import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.ingest.Borrower;
+import org.larkspur.ingest.BorrowerHash;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.protocol.LinkWire;
 import org.larkspur.site.boundary.Release;
@@ -162,7 +162,7 @@ final class LinkHost implements AutoCloseable {
                     new KeyDigest(choice.getKeysHigh(), choice.getKeysLow()),
                     isPrivate ? tags.peopleOf(pin, dataset) : "");
             Path files = linking.folder().lentBy(lender.peer(), dataset);
-            list = new RowFile(files.resolve(Sha256.hex(lent + " " + choice.getRows())), Borrower.CELLS);
+            list = new RowFile(files.resolve(Sha256.hex(lent + " " + choice.getRows())), BorrowerHash.CELLS);
             OrphanedFiles.delete(files, Set.of(list.path()));
             try (RowFile.Writer arrived = list.resume()) {
                 lender.tell(
@@ -182,13 +182,13 @@ final class LinkHost implements AutoCloseable {
     }
 
     private static void receive(LinkSession lender, RowFile.Writer list, long rows) throws IOException {
-        double[] cells = new double[Borrower.CELLS];
+        double[] cells = new double[BorrowerHash.CELLS];
         for (ByteBuffer items; (items = lender.hearItems(LinkCalls.BORROWER_BYTES)).hasRemaining(); ) {
             if (items.remaining() / LinkCalls.BORROWER_BYTES > rows - list.rows()) {
                 throw new IOException("it sent more borrowers than it has rows");
             }
             while (items.hasRemaining()) {
-                new Borrower(items.getLong(), items.getLong()).writeTo(cells, 0);
+                new BorrowerHash(items.getLong(), items.getLong()).writeTo(cells, 0);
                 list.accept(list.rows(), cells, 0);
             }
         }

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.larkspur.ingest.Borrower;
+import org.larkspur.ingest.BorrowerHash;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.masked.BlindTags.Tag;
@@ -28,7 +28,7 @@ record PrivateMatch(LinkSession partner, LinkFolder folder, CpuThrottle throttle
         double[] last = {Double.NaN};
         long[] steps = new long[2];
         borrowers.sendTo((_, cells, from) -> {
-            double digits = cells[from + Borrower.CELLS];
+            double digits = cells[from + BorrowerHash.CELLS];
             steps[0] += digits > last[0] ? 1 : 0;
             steps[1] += digits < last[0] ? 1 : 0;
             last[0] = digits;
@@ -43,20 +43,20 @@ record PrivateMatch(LinkSession partner, LinkFolder folder, CpuThrottle throttle
     /**
      * @param files belongs to the partner's secret
      * @param version names these borrowers
-     * @return the same rows, with {@link Borrower#UNNAMED} for each whom the partner lacks
+     * @return the same rows, with {@link BorrowerHash#UNNAMED} for each whom the partner lacks
      */
     RowSource knownAmong(RowSource borrowers, Path files, String version) throws IOException {
         BlindTags.Blind blind = BlindTags.Blind.fresh();
-        RowFile byBorrower = new RowFile(files.resolve(version + ".by-borrower"), Borrower.CELLS + 1)
+        RowFile byBorrower = new RowFile(files.resolve(version + ".by-borrower"), BorrowerHash.CELLS + 1)
                 .filledFrom(folder.byBorrower(borrowers)::sendTo);
         RowFile own = TagFile.update(files, version, byBorrower.rows(), people -> tagsOf(people, blind));
         partner.endItems();
         RowFile theirs = hearTags(files.resolve("partner.tags"));
-        RowSource byTag = folder.sorted(RowSource.of(Borrower.CELLS + 2, sink -> tag(byBorrower, own, sink)));
-        return folder.sorted(RowSource.of(Borrower.CELLS, sink -> match(byTag, theirs, sink)));
+        RowSource byTag = folder.sorted(RowSource.of(BorrowerHash.CELLS + 2, sink -> tag(byBorrower, own, sink)));
+        return folder.sorted(RowSource.of(BorrowerHash.CELLS, sink -> match(byTag, theirs, sink)));
     }
 
-    private List<Tag> tagsOf(List<Borrower> people, BlindTags.Blind blind) throws IOException {
+    private List<Tag> tagsOf(List<BorrowerHash> people, BlindTags.Blind blind) throws IOException {
         List<byte[]> blinded =
                 BlindTags.each(people, person -> BlindTags.times(blind.on(), BlindTags.pointOf(person)), throttle);
         partner.sendItems("blinded points", BlindTags.itemsOf(blinded), BlindTags.POINT_BYTES);
@@ -88,25 +88,25 @@ record PrivateMatch(LinkSession partner, LinkFolder folder, CpuThrottle throttle
 
     /** Gives each row the start of its tag for a key. Its cells are its borrower, its position and the rest of the tag. */
     private static void tag(RowFile byBorrower, RowFile tags, RowSource.Sink sink) throws IOException {
-        double[] row = new double[Borrower.CELLS + 2];
+        double[] row = new double[BorrowerHash.CELLS + 2];
         try (SortedLookup known = new SortedLookup(tags)) {
             byBorrower.rows().sendTo((_, cells, from) -> {
-                Tag tag = TagFile.find(known, Borrower.in(cells, from)).orElseThrow();
-                System.arraycopy(cells, from, row, 0, Borrower.CELLS + 1);
-                row[Borrower.CELLS + 1] = tag.low();
+                Tag tag = TagFile.find(known, BorrowerHash.in(cells, from)).orElseThrow();
+                System.arraycopy(cells, from, row, 0, BorrowerHash.CELLS + 1);
+                row[BorrowerHash.CELLS + 1] = tag.low();
                 sink.accept(tag.high(), row, 0);
             });
         }
     }
 
     private static void match(RowSource byTag, RowFile theirs, RowSource.Sink sink) throws IOException {
-        double[] row = new double[Borrower.CELLS];
+        double[] row = new double[BorrowerHash.CELLS];
         try (SortedLookup known = new SortedLookup(theirs)) {
             byTag.sendTo((high, cells, from) -> {
-                boolean found = known.find(high, rest -> rest[0] == cells[from + Borrower.CELLS + 1])
+                boolean found = known.find(high, rest -> rest[0] == cells[from + BorrowerHash.CELLS + 1])
                         .isPresent();
-                (found ? Borrower.in(cells, from) : Borrower.UNNAMED).writeTo(row, 0);
-                sink.accept((long) cells[from + Borrower.CELLS], row, 0);
+                (found ? BorrowerHash.in(cells, from) : BorrowerHash.UNNAMED).writeTo(row, 0);
+                sink.accept((long) cells[from + BorrowerHash.CELLS], row, 0);
             });
         }
     }

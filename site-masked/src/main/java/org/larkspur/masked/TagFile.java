@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import org.larkspur.ingest.Borrower;
+import org.larkspur.ingest.BorrowerHash;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.masked.BlindTags.Tag;
 import org.larkspur.site.store.RowFile;
@@ -22,7 +22,7 @@ final class TagFile {
     static final String LATEST = "latest.tags";
 
     /** A borrower, the two halves of a tag's first eight bytes, and the rest. */
-    private static final int WIDTH = Borrower.CELLS + 3;
+    private static final int WIDTH = BorrowerHash.CELLS + 3;
 
     /** For one round trip between the sites. */
     private static final int MOST_UNTAGGED = 1 << 13;
@@ -30,15 +30,15 @@ final class TagFile {
     private static final int MOST_WAITING = 1 << 15;
 
     interface Tagger {
-        List<Tag> tagsOf(List<Borrower> people) throws IOException;
+        List<Tag> tagsOf(List<BorrowerHash> people) throws IOException;
     }
 
-    private record Entry(Borrower borrower, Optional<Tag> tag) {}
+    private record Entry(BorrowerHash borrower, Optional<Tag> tag) {}
 
     private final RowFile.Writer next;
     private final Tagger tagger;
     private final List<Entry> waiting = new ArrayList<>();
-    private final List<Borrower> untagged = new ArrayList<>();
+    private final List<BorrowerHash> untagged = new ArrayList<>();
 
     private TagFile(RowFile.Writer next, Tagger tagger) {
         this.next = next;
@@ -71,20 +71,21 @@ final class TagFile {
     }
 
     static Tag tagIn(double[] row) {
-        long high = (long) row[Borrower.CELLS] << Integer.SIZE | Integer.toUnsignedLong((int) row[Borrower.CELLS + 1]);
-        return new Tag(high, (int) row[Borrower.CELLS + 2]);
+        long high = (long) row[BorrowerHash.CELLS] << Integer.SIZE
+                | Integer.toUnsignedLong((int) row[BorrowerHash.CELLS + 1]);
+        return new Tag(high, (int) row[BorrowerHash.CELLS + 2]);
     }
 
-    static Optional<Tag> find(SortedLookup file, Borrower borrower) throws IOException {
-        return file.find(borrower.high(), row -> Borrower.in(row, 0).equals(borrower))
+    static Optional<Tag> find(SortedLookup file, BorrowerHash borrower) throws IOException {
+        return file.find(borrower.high(), row -> BorrowerHash.in(row, 0).equals(borrower))
                 .map(TagFile::tagIn);
     }
 
     private void write(RowSource people, SortedLookup known) throws IOException {
         long[] done = {next.rows()};
-        List<Borrower> alike = new ArrayList<>();
+        List<BorrowerHash> alike = new ArrayList<>();
         people.sendTo((high, cells, from) -> {
-            Borrower borrower = Borrower.in(cells, from);
+            BorrowerHash borrower = BorrowerHash.in(cells, from);
             alike.removeIf(other -> other.high() != high);
             if (!alike.contains(borrower)) {
                 alike.add(borrower);
@@ -113,9 +114,9 @@ final class TagFile {
         for (Entry entry : waiting) {
             Tag tag = entry.tag.orElseGet(fresh::next);
             entry.borrower.writeTo(row, 0);
-            row[Borrower.CELLS] = (int) (tag.high() >> Integer.SIZE);
-            row[Borrower.CELLS + 1] = (int) tag.high();
-            row[Borrower.CELLS + 2] = tag.low();
+            row[BorrowerHash.CELLS] = (int) (tag.high() >> Integer.SIZE);
+            row[BorrowerHash.CELLS + 1] = (int) tag.high();
+            row[BorrowerHash.CELLS + 2] = tag.low();
             next.accept(entry.borrower.high(), row, 0);
         }
         waiting.clear();

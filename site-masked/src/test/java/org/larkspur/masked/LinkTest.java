@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.ingest.Borrower;
+import org.larkspur.ingest.BorrowerHash;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.site.boundary.Anchors;
@@ -89,7 +89,7 @@ class LinkTest {
 
         String heard = tap.toHost.toString(StandardCharsets.ISO_8859_1);
         for (int person : BORROWERS) {
-            Borrower borrower = Borrower.ofKey(person);
+            BorrowerHash borrower = BorrowerHash.ofKey(person);
             byte[] hash =
                     ByteBuffer.allocate(Long.BYTES).putLong(borrower.high()).array();
             assertThat(heard.contains(new String(hash, StandardCharsets.ISO_8859_1)))

@@ -11,8 +11,8 @@ import java.util.Map;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.ingest.Borrower;
 import org.larkspur.ingest.BorrowerColumns;
+import org.larkspur.ingest.BorrowerHash;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.protocol.link.Scheduler;
@@ -92,7 +92,7 @@ final class LinkingSite implements AutoCloseable {
             double[] row = new double[1 + BorrowerColumns.COUNT];
             for (int key = 0; key < people.length; key++) {
                 row[0] = people[key];
-                Borrower.ofKey(people[key]).writeTo(row, 1);
+                BorrowerHash.ofKey(people[key]).writeTo(row, 1);
                 row[row.length - 1] = people[key];
                 sink.accept(key, row, 0);
             }

@@ -97,12 +97,12 @@ public record FederationMap(DatasetName dataset, List<Holding> holdings) {
     }
 
     /** For a dataset at one site: where the rows of each of another dataset's holdings lie in it. The two must have the same keys. */
-    public List<Alignment> alignmentsOf(FederationMap callers) {
+    public List<RowAlignment> alignmentsOf(FederationMap callers) {
         boolean linked = follows(callers);
         return callers.holdings.stream()
-                .<Alignment>map(caller -> linked
+                .<RowAlignment>map(caller -> linked
                         ? holdings.getFirst().linkOf(caller.site()).orElseThrow()
-                        : new Alignment.ByKeys(caller.site(), callers.firstRowAt(caller.site()), caller.rows()))
+                        : new RowAlignment.ByKeys(caller.site(), callers.firstRowAt(caller.site()), caller.rows()))
                 .toList();
     }
 

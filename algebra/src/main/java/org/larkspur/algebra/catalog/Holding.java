@@ -30,7 +30,7 @@ public record Holding(
         long meanKeyRest,
         KeyDigest keys,
         Map<String, String> currencies,
-        List<Alignment.Linked> links) {
+        List<RowAlignment.Linked> links) {
     public Holding {
         currencies = Map.copyOf(currencies);
         links = List.copyOf(links);
@@ -84,12 +84,12 @@ public record Holding(
      * The same columns, with these ranges one after another for its rows. Two linked datasets have the same keys only if they follow the
      * same lenders at the same versions.
      */
-    public Holding linkedTo(List<Alignment.Linked> ranges) {
-        List<Alignment.Linked> placed = new ArrayList<>();
+    public Holding linkedTo(List<RowAlignment.Linked> ranges) {
+        List<RowAlignment.Linked> placed = new ArrayList<>();
         long first = 0;
         KeyDigest sum = KeyDigest.EMPTY;
-        for (Alignment.Linked range : ranges) {
-            placed.add(new Alignment.Linked(
+        for (RowAlignment.Linked range : ranges) {
+            placed.add(new RowAlignment.Linked(
                     range.caller(),
                     first,
                     range.rows(),
@@ -118,7 +118,7 @@ public record Holding(
                 .isPresent();
     }
 
-    public Optional<Alignment.Linked> linkOf(SiteId lender) {
+    public Optional<RowAlignment.Linked> linkOf(SiteId lender) {
         return links.stream().filter(range -> range.caller().equals(lender)).findAny();
     }
 

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.larkspur.algebra.Lineage;
-import org.larkspur.algebra.catalog.Alignment;
 import org.larkspur.algebra.catalog.MaskedTerms;
+import org.larkspur.algebra.catalog.RowAlignment;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
@@ -20,7 +20,7 @@ import org.larkspur.protocol.masked.MaskedProductShape;
  * One caller's rows of a masked product, at pinned versions. This is what is built, retried and kept on its own, so that
  * one lender's restart or new version costs only that lender's rows.
  */
-public record Pairing(Party caller, Party host, Alignment alignment) {
+public record Pairing(Party caller, Party host, RowAlignment alignment) {
     /** @param threshold the site certifies its side under this one, whatever its policy has been lowered to since */
     public record Party(SiteId site, DataVersion version, Fragment.Moments side, int threshold) {}
 

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.larkspur.algebra.catalog.Alignment;
+import org.larkspur.algebra.catalog.RowAlignment;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
@@ -47,7 +47,7 @@ class BuildPlacesTest {
     }
 
     private static Pairing pairingOf(String lender) {
-        return new Pairing(partyOf(lender), partyOf("partner"), new Alignment.ByKeys(new SiteId(lender), 0, 100));
+        return new Pairing(partyOf(lender), partyOf("partner"), new RowAlignment.ByKeys(new SiteId(lender), 0, 100));
     }
 
     private static Pairing.Party partyOf(String site) {

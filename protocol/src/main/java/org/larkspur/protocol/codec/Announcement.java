@@ -15,13 +15,13 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.larkspur.algebra.catalog.Alignment;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.catalog.MaskedTerms;
+import org.larkspur.algebra.catalog.RowAlignment;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.catalog.Withheld;
 import org.larkspur.algebra.fragment.Refusal;
@@ -174,7 +174,7 @@ public record Announcement(
         List<Holding> kept = new ArrayList<>();
         List<Withheld> named = new ArrayList<>(withheld);
         for (Holding holding : holdings) {
-            List<Alignment.Linked> ranges = holding.links().stream()
+            List<RowAlignment.Linked> ranges = holding.links().stream()
                     .filter(range -> included.test(range.caller()))
                     .toList();
             if (!holding.isLinked()) {

@@ -10,10 +10,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import org.larkspur.algebra.catalog.Alignment;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.LinkState;
 import org.larkspur.algebra.catalog.LinkTerms;
+import org.larkspur.algebra.catalog.RowAlignment;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -59,7 +59,7 @@ final class Links {
                 : LinkState.Stage.PENDING;
     }
 
-    static Wire.LinkedRange encode(Alignment.Linked range) {
+    static Wire.LinkedRange encode(RowAlignment.Linked range) {
         return Wire.LinkedRange.newBuilder()
                 .setLender(range.caller().name())
                 .setRows(range.rows())
@@ -71,13 +71,13 @@ final class Links {
                 .build();
     }
 
-    static List<Alignment.Linked> rangesOf(Wire.Holding holding) {
-        List<Alignment.Linked> ranges = new ArrayList<>();
+    static List<RowAlignment.Linked> rangesOf(Wire.Holding holding) {
+        List<RowAlignment.Linked> ranges = new ArrayList<>();
         long first = 0;
         for (Wire.LinkedRange range : holding.getLinksList()) {
             Messages.require(
                     range.getRows() > 0 && range.getRows() <= holding.getRows() - first, "an impossible range");
-            ranges.add(new Alignment.Linked(
+            ranges.add(new RowAlignment.Linked(
                     new SiteId(range.getLender()),
                     first,
                     range.getRows(),

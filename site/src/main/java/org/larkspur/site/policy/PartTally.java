@@ -31,7 +31,6 @@ final class PartTally implements Division.Tally {
     private final List<RowHistory> rewrites;
     private final PartRules rules;
     private final long lowestRow;
-    private final BitSet partsWithFound = new BitSet();
     private final Map<Integer, PartRules.Count> counts = new HashMap<>();
     private final Map<Integer, Likeness> likenesses = new HashMap<>();
     private final BitSet fullParts = new BitSet();
@@ -84,18 +83,16 @@ final class PartTally implements Division.Tally {
         fullParts.clear();
     }
 
-    /**
-     * In a linked range, rows change when the partner comes to know their borrowers, so none of the new rows may be a miss. A set that
-     * has only misses tells of nobody, and needs no new rows to hide a change.
-     */
-    private void noteFound(BlockValues block, BitSet members, int[] partOf) {
+    /** The rows of a linked range whose borrowers the partner lacks, if that matters. */
+    private BitSet missesIn(BlockValues block) {
         Holding rows = division.table().holding();
+        BitSet misses = new BitSet();
         if (rows.isLinked() && !rewrites.isEmpty()) {
-            BitSet found = block.membersOf(
-                    SummedSet.where(Set.of(StoredColumn.foundIn(rows).recipe())));
-            found.and(members);
-            found.stream().forEach(row -> partsWithFound.set(partOf[row]));
+            misses.or(block.membersOf(
+                    SummedSet.where(Set.of(StoredColumn.foundIn(rows).recipe()))));
+            misses.flip(0, block.rows());
         }
+        return misses;
     }
 
     /** Once the count has ended. It is exact unless the set is thin. */
@@ -109,7 +106,7 @@ final class PartTally implements Division.Tally {
         members.clear(0, from);
         members.clear(to, Table.BLOCK_ROWS);
         meetsCohort |= members.intersects(block.membersOf(division.cohort()));
-        noteFound(block, members, partOf);
+        BitSet misses = missesIn(block);
         if (set.summed().isEmpty() && !division.withAllSegments().equals(division.parts())) {
             crossTable = Objects.requireNonNullElseGet(
                     crossTable, () -> new CrossTable(division.parts(), division.withAllSegments(), rules));
@@ -131,9 +128,9 @@ final class PartTally implements Division.Tally {
             if (summed == null || !Double.isNaN(summed[row])) {
                 PartRules.Count count =
                         counts.computeIfAbsent(partOf[row], _ -> rules.newCount(set.term(), rewrites.size()));
-                count.add(summed == null ? 0 : summed[row]);
+                count.add(summed == null ? 0 : summed[row], misses.get(row));
                 for (int i = 0; i < rewrites.size(); i++) {
-                    if (rewrites.get(i).hidesChanges(firstRow + row)) {
+                    if (!misses.get(row) && rewrites.get(i).hidesChanges(firstRow + row)) {
                         count.addHiding(i, summed == null ? 0 : summed[row]);
                     }
                 }
@@ -161,8 +158,6 @@ final class PartTally implements Division.Tally {
         if (firstRow == 0) {
             thin = thin.or(() -> counts.keySet().stream()
                     .filter(part -> !counts.get(part).hidesChanges())
-                    .filter(part -> partsWithFound.get(part)
-                            || !division.table().holding().isLinked())
                     .findFirst()
                     .map(part -> new Thin(part, 0, true)));
         }

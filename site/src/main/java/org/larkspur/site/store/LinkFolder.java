@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.ingest.Borrower;
 import org.larkspur.ingest.BorrowerColumns;
+import org.larkspur.ingest.BorrowerHash;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.ingest.SortedRows;
@@ -59,13 +59,13 @@ public final class LinkFolder {
      * @return each one's cells and then its position, with the high half of the borrower for a key, in that order
      */
     public RowSource byBorrower(RowSource borrowers) throws IOException {
-        double[] row = new double[Borrower.CELLS + 1];
+        double[] row = new double[BorrowerHash.CELLS + 1];
         return sorted(RowSource.of(
                 row.length,
                 sink -> borrowers.sendTo((position, cells, from) -> {
-                    System.arraycopy(cells, from, row, 0, Borrower.CELLS);
-                    row[Borrower.CELLS] = (double) position;
-                    sink.accept(Borrower.in(row, 0).high(), row, 0);
+                    System.arraycopy(cells, from, row, 0, BorrowerHash.CELLS);
+                    row[BorrowerHash.CELLS] = (double) position;
+                    sink.accept(BorrowerHash.in(row, 0).high(), row, 0);
                 })));
     }
 
@@ -77,21 +77,22 @@ public final class LinkFolder {
     synchronized RowFile byBorrower(Part source) throws IOException {
         SegmentedTable table = directory.table(source.table());
         int width = BorrowerColumns.without(table.schema()).size();
-        double[] row = new double[Borrower.CELLS + width];
+        double[] row = new double[BorrowerHash.CELLS + width];
         RowSource rows = RowSource.of(
                 row.length,
                 sink -> new StoredRows(table.files()).sendTo((key, cells, from) -> {
-                    Borrower borrower =
-                            width < table.schema().size() ? Borrower.in(cells, from + width) : Borrower.ofKey(key);
+                    BorrowerHash borrower = width < table.schema().size()
+                            ? BorrowerHash.in(cells, from + width)
+                            : BorrowerHash.ofKey(key);
                     borrower.writeTo(row, 0);
-                    System.arraycopy(cells, from, row, Borrower.CELLS, width);
+                    System.arraycopy(cells, from, row, BorrowerHash.CELLS, width);
                     sink.accept(borrower.high(), row, 0);
                 }));
         StoredBorrowers.require(table, source.dataset());
-        List<Borrower> alike = new ArrayList<>();
+        List<BorrowerHash> alike = new ArrayList<>();
         return new RowFile(folder.resolve(source.table().hex() + SORTED), row.length)
                 .filledFrom(sink -> sorted(rows).sendTo((high, cells, from) -> {
-                    Borrower next = Borrower.in(cells, from);
+                    BorrowerHash next = BorrowerHash.in(cells, from);
                     alike.removeIf(other -> other.high() != high);
                     if (alike.contains(next)) {
                         throw new ImportException(
@@ -107,7 +108,7 @@ public final class LinkFolder {
     String peopleOf(Part source) throws IOException {
         KeyDigest[] sum = {KeyDigest.EMPTY};
         StoredBorrowers.of(directory.table(source.table()), source.dataset()).sendTo((_, cells, from) -> {
-            Borrower borrower = Borrower.in(cells, from);
+            BorrowerHash borrower = BorrowerHash.in(cells, from);
             sum[0] = sum[0].plus(new KeyDigest(borrower.high(), borrower.low()));
         });
         return HexFormat.of().formatHex(siteSecret.derive("people " + sum[0].high() + " " + sum[0].low()), 0, 16);

@@ -13,8 +13,8 @@ import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.ingest.Borrower;
 import org.larkspur.ingest.BorrowerColumns;
+import org.larkspur.ingest.BorrowerHash;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.site.store.Publication.Part;
@@ -125,10 +125,10 @@ record LinkedRange(StoreSettings settings, TableDirectory directory, TableImport
             try (SortedLookup known = new SortedLookup(folder.byBorrower(source));
                     RowFile.Writer list = people.resume()) {
                 folder.byBorrower(borrowers).sendTo((high, cells, from) -> {
-                    Borrower borrower = Borrower.in(cells, from);
-                    long key = firstKey + (long) cells[from + Borrower.CELLS];
+                    BorrowerHash borrower = BorrowerHash.in(cells, from);
+                    long key = firstKey + (long) cells[from + BorrowerHash.CELLS];
                     Optional<double[]> found =
-                            known.find(high, own -> Borrower.in(own, 0).equals(borrower));
+                            known.find(high, own -> BorrowerHash.in(own, 0).equals(borrower));
                     fill(found, borrower, key);
                     range.accept(key, row, 0);
                     if (found.isPresent()) {
@@ -141,9 +141,9 @@ record LinkedRange(StoreSettings settings, TableDirectory directory, TableImport
         }
 
         /** One person's rows share a fold, whichever lenders they are at. */
-        private void fill(Optional<double[]> found, Borrower borrower, long key) {
+        private void fill(Optional<double[]> found, BorrowerHash borrower, long key) {
             found.ifPresentOrElse(
-                    own -> System.arraycopy(own, Borrower.CELLS, row, 0, width),
+                    own -> System.arraycopy(own, BorrowerHash.CELLS, row, 0, width),
                     () -> Arrays.fill(row, 0, width, Double.NaN));
             row[width] = found.isPresent() ? 1 : 0;
             borrower.writeTo(row, width + 1);

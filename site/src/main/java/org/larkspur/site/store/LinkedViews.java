@@ -15,9 +15,9 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Sha256;
-import org.larkspur.algebra.catalog.Alignment;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.RowAlignment;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -165,12 +165,12 @@ public final class LinkedViews {
     }
 
     /** A product may read any dataset beside this one, so the content is that of all the lender's ranges. */
-    private Alignment.Linked alignmentOf(Range range) {
+    private RowAlignment.Linked alignmentOf(Range range) {
         List<String> contents = ranges.stream()
                 .filter(other -> other.link.lender().equals(range.link.lender()))
                 .map(Range::content)
                 .toList();
-        return new Alignment.Linked(
+        return new RowAlignment.Linked(
                 range.link.lender(),
                 0,
                 range.cells.rows(),

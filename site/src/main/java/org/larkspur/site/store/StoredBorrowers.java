@@ -6,8 +6,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.BitSet;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.ingest.Borrower;
 import org.larkspur.ingest.BorrowerColumns;
+import org.larkspur.ingest.BorrowerHash;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
 
@@ -50,8 +50,8 @@ final class StoredBorrowers {
     private static void sendKeys(long[] keys, long position, RowSource.Sink sink) throws IOException {
         double[] cells = new double[BorrowerColumns.COUNT];
         for (int row = 0; row < keys.length; row++) {
-            Borrower.ofKey(keys[row]).writeTo(cells, 0);
-            cells[Borrower.CELLS] = (double) keys[row];
+            BorrowerHash.ofKey(keys[row]).writeTo(cells, 0);
+            cells[BorrowerHash.CELLS] = (double) keys[row];
             sink.accept(position + row, cells, 0);
         }
     }

@@ -13,10 +13,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
@@ -89,6 +91,18 @@ class PeopleRuleTest {
     }
 
     @Test
+    void missesMayBeCountedAfterSomeHaveBecomeHitsButOneNewHitIsNotSummed() throws IOException {
+        IntToDoubleFunction rare = person -> person < 300 || person == 1100 ? 10 + person % 17 : 0;
+        open(IntStream.range(0, 1000), rare);
+        link(store, "north", IntStream.range(0, 2000));
+        store.publish(Map.of(BUREAU, Borrowers.rows(IntStream.range(0, 1400), rare)));
+
+        assertThat(sum(x -> x.map(UnaryOp.IS_NAN))).isNotInstanceOf(Refusal.class);
+        assertThat(sum(x -> x.map(UnaryOp.IS_NAN).choose(RowExpr.constant(0), x)))
+                .isEqualTo(Refusal.FEW_NEW_ROWS);
+    }
+
+    @Test
     void aPartnerCountsThePeopleOfItsRanges() throws IOException {
         open(IntStream.range(0, 5000), person -> person == 0 ? 700 : 0);
         link(store, "north", IntStream.range(0, 5000).map(row -> row < 50 ? 0 : row));
@@ -106,14 +120,21 @@ class PeopleRuleTest {
                         secret,
                         secret,
                         () -> 50,
-                        Duration.ZERO),
+                        Duration.ZERO,
+                        List.of(),
+                        () -> true,
+                        true),
                 Map.of(BUREAU, Borrowers.rows(people, ofPerson)));
     }
 
     private Answer sum() {
+        return sum(x -> x);
+    }
+
+    private Answer sum(UnaryOperator<RowExpr> terms) {
         Snapshot rows = store.current();
         RowExpr x = RowExpr.source(BUREAU, rows.tables().get(BUREAU).cols()).select(0);
-        Work work = new Work(List.of(new Fragment.Sums(Cohort.allOf(BUREAU), x)), Set.of());
+        Work work = new Work(List.of(new Fragment.Sums(Cohort.allOf(BUREAU), terms.apply(x))), Set.of());
         try (Evaluator evaluator = new Evaluator(1, 1 << 26, root.resolve("spill"))) {
             return new PartRule()
                     .applyTo(

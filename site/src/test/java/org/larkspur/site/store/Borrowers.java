@@ -9,8 +9,8 @@ import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
-import org.larkspur.ingest.Borrower;
 import org.larkspur.ingest.BorrowerColumns;
+import org.larkspur.ingest.BorrowerHash;
 import org.larkspur.ingest.RowSource;
 
 /** Rows and lists of people who are known by their numbers. */
@@ -26,7 +26,7 @@ public final class Borrowers {
             double[] row = new double[1 + BorrowerColumns.COUNT];
             for (int key = 0; key < all.length; key++) {
                 row[0] = ofPerson.applyAsDouble(all[key]);
-                Borrower.ofKey(all[key]).writeTo(row, 1);
+                BorrowerHash.ofKey(all[key]).writeTo(row, 1);
                 sink.accept(key, row, 0);
             }
         });
@@ -44,10 +44,10 @@ public final class Borrowers {
                                 new DataVersion("v" + all.length),
                                 new KeyDigest(0, all.length),
                                 ""),
-                        RowSource.of(Borrower.CELLS, sink -> {
-                            double[] cells = new double[Borrower.CELLS];
+                        RowSource.of(BorrowerHash.CELLS, sink -> {
+                            double[] cells = new double[BorrowerHash.CELLS];
                             for (int position = 0; position < all.length; position++) {
-                                Borrower.ofKey(all[position]).writeTo(cells, 0);
+                                BorrowerHash.ofKey(all[position]).writeTo(cells, 0);
                                 sink.accept(position, cells, 0);
                             }
                         }));

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.Checksum;
-import org.larkspur.algebra.catalog.Alignment;
+import org.larkspur.algebra.catalog.RowAlignment;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
@@ -55,7 +55,7 @@ class LinkingTest {
                 assertThat(pin.snapshot().version()).isEqualTo(some).isNotEqualTo(all.version());
                 assertThat(cellsOf(pin.snapshot())).containsExactly(leftJoin(KNOWN, NORTH, WEST));
                 assertThat(table.holding().links())
-                        .extracting(Alignment::firstRow)
+                        .extracting(RowAlignment::firstRow)
                         .containsExactly(0L, 2500L);
                 assertThat(table.statistics(0).nonFinite())
                         .isEqualTo(IntStream.concat(IntStream.of(NORTH), IntStream.of(WEST))
@@ -103,10 +103,10 @@ class LinkingTest {
     @Test
     void oneLendersLinkLeavesTheOthersContentAsItWas() throws IOException {
         try (SiteStore store = linked()) {
-            List<Alignment.Linked> before =
+            List<RowAlignment.Linked> before =
                     store.current().tables().get(BUREAU).holding().links();
             link(store, "south", IntStream.concat(IntStream.of(SOUTH), IntStream.range(6000, 6100)));
-            List<Alignment.Linked> after =
+            List<RowAlignment.Linked> after =
                     store.current().tables().get(BUREAU).holding().links();
 
             assertThat(after.get(0).content()).isEqualTo(before.get(0).content());

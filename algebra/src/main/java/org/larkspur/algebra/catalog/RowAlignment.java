@@ -8,7 +8,7 @@ import org.larkspur.algebra.id.SiteId;
  * Where one site's rows lie among those of a host, which holds further columns for them. They are always one range of the host's rows,
  * in the same order, so row meets row.
  */
-public sealed interface Alignment {
+public sealed interface RowAlignment {
     SiteId caller();
 
     /** From 0, among the host's rows. */
@@ -20,7 +20,7 @@ public sealed interface Alignment {
     String contentAt(DataVersion host);
 
     /** The host has exactly its callers' keys, and theirs do not interleave. It checks that before it serves the range. */
-    record ByKeys(SiteId caller, long firstRow, long rows) implements Alignment {
+    record ByKeys(SiteId caller, long firstRow, long rows) implements RowAlignment {
         @Override
         public String contentAt(DataVersion host) {
             return host.name();
@@ -43,7 +43,7 @@ public sealed interface Alignment {
             KeyDigest keys,
             DataVersion version,
             String content)
-            implements Alignment {
+            implements RowAlignment {
         @Override
         public String contentAt(DataVersion host) {
             return content;

@@ -9,35 +9,35 @@ import java.security.NoSuchAlgorithmException;
  * A person, as the first 128 bits of the SHA-256 of an identifier. The hash has no secret, so whoever holds it can try every possible
  * identifier: it is as sensitive as the identifier itself.
  */
-public record Borrower(long high, long low) {
+public record BorrowerHash(long high, long low) {
     /** So many cells hold one, as whole numbers that a double has exactly. */
     public static final int CELLS = 3;
 
     /** Stands for a borrower whom a lender does not name. */
-    public static final Borrower UNNAMED = new Borrower(0, 0);
+    public static final BorrowerHash UNNAMED = new BorrowerHash(0, 0);
 
     private static final int SPARE_BITS = 11;
     private static final long SPARE = (1 << SPARE_BITS) - 1;
 
-    public static Borrower of(String identifier) {
+    public static BorrowerHash of(String identifier) {
         try {
             ByteBuffer hash = ByteBuffer.wrap(
                     MessageDigest.getInstance("SHA-256").digest(identifier.getBytes(StandardCharsets.UTF_8)));
-            return new Borrower(hash.getLong(), hash.getLong());
+            return new BorrowerHash(hash.getLong(), hash.getLong());
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError(e);
         }
     }
 
     /** Of a dataset that has no column of borrowers. It is the same person as the text of that number. */
-    public static Borrower ofKey(long key) {
+    public static BorrowerHash ofKey(long key) {
         return of(Long.toString(key));
     }
 
     /** The inverse of {@link #writeTo}. */
-    public static Borrower in(double[] cells, int from) {
+    public static BorrowerHash in(double[] cells, int from) {
         long spare = (long) cells[from + 2];
-        return new Borrower(
+        return new BorrowerHash(
                 (long) cells[from] << SPARE_BITS | spare >>> SPARE_BITS,
                 (long) cells[from + 1] << SPARE_BITS | (spare & SPARE));
     }
