@@ -37,4 +37,3 @@ The mode is refused if steps up outnumber steps down, or the reverse, by a fifth
 
 The partner answers no more points than the lender has rows, and not only its new ones. The lender states that number itself, so the limit stops a mistake and not a cheat.
 
-MEASURED

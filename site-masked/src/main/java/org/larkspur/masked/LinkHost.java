@@ -183,7 +183,9 @@ final class LinkHost implements AutoCloseable {
 
     private static void receive(LinkSession lender, RowFile.Writer list, long rows) throws IOException {
         double[] cells = new double[BorrowerHash.CELLS];
-        for (ByteBuffer items; (items = lender.hearItems(LinkCalls.BORROWER_BYTES)).hasRemaining(); ) {
+        for (ByteBuffer items = lender.hearItems(LinkCalls.BORROWER_BYTES);
+                items.hasRemaining();
+                items = lender.hearItems(LinkCalls.BORROWER_BYTES)) {
             if (items.remaining() / LinkCalls.BORROWER_BYTES > rows - list.rows()) {
                 throw new IOException("it sent more borrowers than it has rows");
             }

@@ -53,7 +53,9 @@ final class PartnerTags {
     void serve(LinkSession lender, Pin pin, DatasetName dataset, long rows) throws IOException {
         byte[] secret = linking.secretFor("tags of " + dataset);
         long left = rows;
-        for (ByteBuffer items; (items = lender.hearItems(BlindTags.POINT_BYTES)).hasRemaining(); ) {
+        for (ByteBuffer items = lender.hearItems(BlindTags.POINT_BYTES);
+                items.hasRemaining();
+                items = lender.hearItems(BlindTags.POINT_BYTES)) {
             List<byte[]> points = BlindTags.pointsIn(items);
             left -= points.size();
             if (left < 0) {

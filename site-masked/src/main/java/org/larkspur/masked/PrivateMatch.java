@@ -72,7 +72,9 @@ record PrivateMatch(LinkSession partner, LinkFolder folder, CpuThrottle throttle
         double[] low = new double[1];
         return new RowFile(path, low.length).filledFrom(sink -> {
             long last = Long.MIN_VALUE;
-            for (ByteBuffer tags; (tags = partner.hearItems(BlindTags.TAG_BYTES)).hasRemaining(); ) {
+            for (ByteBuffer tags = partner.hearItems(BlindTags.TAG_BYTES);
+                    tags.hasRemaining();
+                    tags = partner.hearItems(BlindTags.TAG_BYTES)) {
                 while (tags.hasRemaining()) {
                     long high = tags.getLong();
                     if (high < last) {

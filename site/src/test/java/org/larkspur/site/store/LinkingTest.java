@@ -178,7 +178,7 @@ class LinkingTest {
         int cols = 40;
         int width = cols + BorrowerColumns.COUNT;
         double[] cells = new Random(4)
-                .doubles(1500 * width)
+                .doubles(1500L * width)
                 .map(cell -> compresses ? Math.rint(9 * cell) : cell)
                 .toArray();
         IntStream.range(0, 1500)
