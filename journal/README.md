@@ -987,3 +987,6 @@ One entry for each bug, under its id.
 
 ## Declarations in place of guesses, memory at safe sites, and joins
 
+- [5100](5100-L16-I4-the-owner-states-the-rows.md) L16, I4: The owner states the rows
+- [5101](5101-I40-I7-an-append-needs-a-stored-key.md) I40, I7: An append needs a key, and a key is a stored column
+- [5102](5102-V2-manifests-are-read.md) V2: Manifests are read

@@ -13,7 +13,6 @@ import java.sql.Statement;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -23,7 +22,7 @@ import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
 
-/** What Arrow, pandas and Spark note in a Parquet file because its own types cannot say it: durations, periods, and keys that are a range. */
+/** What Arrow, pandas and Spark note in a Parquet file because its own types cannot say it: durations and periods. */
 final class FrameMetadata {
     private static final ObjectMapper JSON = JsonMapper.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
@@ -43,7 +42,6 @@ final class FrameMetadata {
     }
 
     private final Map<String, Meaning> meanings = new HashMap<>();
-    private final Set<String> ranges = new HashSet<>();
     private final Set<String> timedeltas = new HashSet<>();
     private final Set<String> years = new HashSet<>();
 
@@ -78,26 +76,10 @@ final class FrameMetadata {
                 .filter(_ -> type.equals("INTEGER") && years.contains(column));
     }
 
-    /**
-     * Of an index that is a range, pandas stores only the ends, and Arrow keeps that note when it sorts or cuts the rows. To read the
-     * file as one without keys would be no better: it would be joined to another such file by position.
-     */
-    void requireNoKeyRange(ColumnNames names) throws ImportException {
-        if (ranges.stream().anyMatch(name -> names.match(List.of(name)).contains(RowSource.KEY))) {
-            throw new ImportException(
-                    "its keys are not stored: pandas noted only that the index 'key' was a range, which does not follow rows that are sorted or cut. Write it with index=True");
-        }
-    }
-
     private void readPandas(JsonNode notes) {
         for (JsonNode column : notes.path("columns")) {
             if (column.path("numpy_type").asText().startsWith("timedelta64")) {
                 timedeltas.add(column.path("field_name").asText());
-            }
-        }
-        for (JsonNode index : notes.path("index_columns")) {
-            if (index.path("kind").asText().equals("range")) {
-                ranges.add(index.path("name").asText());
             }
         }
     }

@@ -257,9 +257,6 @@ final class ParquetReader extends FormatReader {
                     }
                 }
             }
-            if (!header.contains(RowSource.KEY)) {
-                frame.requireNoKeyRange(names);
-            }
         } catch (SQLException e) {
             throw unreadable(e);
         }

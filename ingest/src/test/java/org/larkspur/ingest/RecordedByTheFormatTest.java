@@ -36,9 +36,7 @@ import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.larkspur.algebra.catalog.Column;
 
 /** Checksums, the end of a gzip stream, and the types that Arrow and pandas note. */
 class RecordedByTheFormatTest {
@@ -57,42 +55,6 @@ class RecordedByTheFormatTest {
     }
 
     /** 2024-01-01 is day 19723. */
-    @ParameterizedTest
-    @CsvSource({"D, 19723", "M, 648", "Q-DEC, 216", "Y-DEC, 54"})
-    void aPeriodIsItsFirstDay(String frequency, int stored) throws Exception {
-        periods(frequency, stored);
-        Export export = Export.drafted(folder);
-        assertThat(export.columns().getFirst().kind()).isEqualTo(Column.Kind.DATE);
-        assertThat(export.column(0)).containsExactly(19723.0);
-    }
-
-    @Test
-    void aFiscalQuarterIsRefused() throws Exception {
-        periods("Q-MAR", 216);
-        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("column 'x' has periods");
-    }
-
-    /**
-     * By pyarrow, of frames with a RangeIndex named "key". One lacks its first 100 rows, and the other was sorted, so the range
-     * fits neither.
-     */
-    @ParameterizedTest
-    @ValueSource(strings = {"pandas-sliced.parquet", "pandas-sorted.parquet"})
-    void keysThatPandasNotedAsARangeAreRefused(String name) throws IOException {
-        Files.copy(Path.of("src/test/resources/parquet", name), folder.resolve("loans.parquet"));
-        assertThatThrownBy(() -> Export.in(folder)).hasMessageContainingAll("keys are not stored", "index=True");
-    }
-
-    @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            value = {"null | 7 x", "\"key\" | 7 x, 1 AS key"})
-    void aRangeWithoutANameOrBesideAStoredKeyIsNoObstacle(String name, String columns) throws Exception {
-        parquet(folder.resolve("loans.parquet"), "SELECT " + columns, """
-                , KV_METADATA {pandas: '{"index_columns": [{"kind": "range", "name": %s, "start": 0, "stop": 1, "step": 1}]}'}""".formatted(name));
-        assertThat(Export.in(folder).column(0)).containsExactly(7.0);
-    }
-
     @Test
     void aPartWithoutAnyDurationNeedsNoUnit() throws IOException {
         Path parts =

@@ -105,7 +105,8 @@ record TableAppender(
 
     private static void requireKeys(SegmentedTable old, SegmentedTable fresh) throws ImportException {
         if (!fresh.hasKeys()) {
-            throw new ImportException("it has no column 'key', unlike the dataset that it is to be added to");
+            throw new ImportException(
+                    "it has no column 'key', unlike the dataset that it is to be added to. If the key is a pandas index, write it with index=True");
         } else if (fresh.hasDuplicateKey()) {
             throw new ImportException(
                     "column 'key' has a duplicate: two of the new rows have the same key (KEY_MISMATCH)");

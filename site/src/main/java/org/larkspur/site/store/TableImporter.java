@@ -43,7 +43,7 @@ final class TableImporter {
             }
             if (losesKeys(parts.get(i))) {
                 throw new ImportException(
-                                "it has no column 'key', unlike the version being served, so its joins would fail. To do without keys, publish it under another name")
+                                "it has no column 'key', unlike the version being served, so its joins would fail. If the key is a pandas index, write it with index=True. To do without keys, publish it under another name")
                         .in(origins.get(i).source());
             }
         }
