@@ -990,3 +990,6 @@ One entry for each bug, under its id.
 - [5100](5100-L16-I4-the-owner-states-the-rows.md) L16, I4: The owner states the rows
 - [5101](5101-I40-I7-an-append-needs-a-stored-key.md) I40, I7: An append needs a key, and a key is a stored column
 - [5102](5102-V2-manifests-are-read.md) V2: Manifests are read
+- [5300](5300-each-site-lists-a-datasets-holders.md) Each site lists a dataset's holders
+- [5301](5301-a-ledger-has-an-id.md) A ledger has an id
+- [5302](5302-U13-and-three-limits.md) U13, and three known issues that were limits
