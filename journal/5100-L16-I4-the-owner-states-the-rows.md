@@ -55,4 +55,12 @@ Without a total, a line `Subtotal` and closing lines such as `Average` or a note
 
 ## Earlier cases
 
-CASES
+Of 27 end-to-end cases of earlier import bugs and of V2, 24 pass as they are. Three no longer set themselves up:
+
+| Case | Why | Now held by |
+|---|---|---|
+| I3, a repeated append doubles a month | it appends without keys | `AppendTest.nothingIsAppendedWithoutKeys` and `anAppendThatIsRepeatedChangesNothingEvenAfterAnother` |
+| I14, `part-10` is read before `part-2` | the same | `EachRowOnceTest.partsAreReadByTheirNumbers` |
+| G13, a site begun anew serves an old export | it starts a real site without totals, as any such case will | itself: it passes once its exports have `.rows` |
+
+`SubtotalsTest` is deleted, and so are the tests of unlabelled summaries, of edited or renamed copies, and of keyless appends. `ControlTotalTest` takes their place.

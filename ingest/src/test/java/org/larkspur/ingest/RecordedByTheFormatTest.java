@@ -36,7 +36,9 @@ import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.catalog.Column;
 
 /** Checksums, the end of a gzip stream, and the types that Arrow and pandas note. */
 class RecordedByTheFormatTest {
@@ -55,6 +57,33 @@ class RecordedByTheFormatTest {
     }
 
     /** 2024-01-01 is day 19723. */
+    @ParameterizedTest
+    @CsvSource({"D, 19723", "M, 648", "Q-DEC, 216", "Y-DEC, 54"})
+    void aPeriodIsItsFirstDay(String frequency, int stored) throws Exception {
+        periods(frequency, stored);
+        Export export = Export.drafted(folder);
+        assertThat(export.columns().getFirst().kind()).isEqualTo(Column.Kind.DATE);
+        assertThat(export.column(0)).containsExactly(19723.0);
+    }
+
+    @Test
+    void aFiscalQuarterIsRefused() throws Exception {
+        periods("Q-MAR", 216);
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("column 'x' has periods");
+    }
+
+    /**
+     * By pyarrow, of frames with a RangeIndex named "key". One lacks its first 100 rows, and the other was sorted, so the range
+     * fits neither.
+     */
+    @ParameterizedTest
+    @ValueSource(strings = {"pandas-sliced.parquet", "pandas-sorted.parquet"})
+    void aRangeThatPandasNotedIsNoKey(String name) throws IOException {
+        Files.copy(Path.of("src/test/resources/parquet", name), folder.resolve("loans.parquet"));
+        assertThat(SourceFiles.open(Export.sourceIn(folder), SchemaFile.NONE).hasKeys())
+                .isFalse();
+    }
+
     @Test
     void aPartWithoutAnyDurationNeedsNoUnit() throws IOException {
         Path parts =
