@@ -81,17 +81,4 @@ final class Floats {
         }
         return Double.parseDouble(Float.toString(value));
     }
-
-    /** The same for a float of 16 bits, whose 0.8 is 0.7998046875. A whole number stays as it is. */
-    static double halfAsWritten(double value) {
-        if (Double.isNaN(value) || value == Math.rint(value)) {
-            return value;
-        }
-        for (int places = 1; ; places++) {
-            double decimal = Math.rint(value * POWERS_OF_TEN[places]) / POWERS_OF_TEN[places];
-            if (Width.HALF.round(decimal) == value) {
-                return decimal;
-            }
-        }
-    }
 }

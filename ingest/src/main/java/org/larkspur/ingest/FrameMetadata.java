@@ -46,6 +46,7 @@ final class FrameMetadata {
     private final Map<String, String> ranges = new HashMap<>();
     private final Set<String> timedeltas = new HashSet<>();
     private final Set<String> years = new HashSet<>();
+    private final OldCalendar calendar;
 
     FrameMetadata(Statement statement, String literal) throws SQLException, ImportException {
         try (ResultSet notes =
@@ -62,9 +63,25 @@ final class FrameMetadata {
                             .order(ByteOrder.LITTLE_ENDIAN));
                 }
             }
+            calendar = new OldCalendar(notesOfWriter(statement, literal));
         } catch (IOException | RuntimeException _) {
             throw new ImportException("it is damaged where Arrow, pandas or Spark noted its columns' types");
         }
+    }
+
+    private static Map<String, String> notesOfWriter(Statement statement, String literal) throws SQLException {
+        Map<String, String> found = new HashMap<>();
+        try (ResultSet notes = statement.executeQuery("SELECT key::VARCHAR, value::VARCHAR FROM parquet_kv_metadata("
+                + literal + ") WHERE key::VARCHAR SIMILAR TO '(org.apache.spark|writer).*'")) {
+            while (notes.next()) {
+                found.put(notes.getString(1), notes.getString(2));
+            }
+        }
+        return found;
+    }
+
+    OldCalendar calendar() {
+        return calendar;
     }
 
     Optional<Meaning> meaningOf(String column) {

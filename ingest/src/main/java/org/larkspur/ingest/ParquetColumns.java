@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBChunkedResult;
@@ -20,12 +21,14 @@ final class ParquetColumns implements Batches<ParquetColumns.Rows> {
     /** What DuckDB gives for a column. */
     enum Cells {
         DOUBLES,
+        DAYS,
         WIDENED_FLOATS,
         WIDENED_HALVES,
         TEXT
     }
 
-    record Selected(FormatReader.Field field, String expression, Cells cells) {}
+    /** @param conversion of {@link Cells#DAYS} to today's calendar; null for other cells */
+    record Selected(FormatReader.Field field, String expression, Cells cells, DoubleUnaryOperator conversion) {}
 
     /** Only the columns that were given the key fill {@code keys}. */
     static final class Rows {
@@ -120,10 +123,12 @@ final class ParquetColumns implements Batches<ParquetColumns.Rows> {
             try {
                 rows.cells[at] = switch (selected.cells) {
                     case DOUBLES -> decoder.stored(values.getDouble(taken + row), Floats.Width.DOUBLE);
+                    case DAYS ->
+                        decoder.stored(
+                                selected.conversion.applyAsDouble(values.getDouble(taken + row)), Floats.Width.DOUBLE);
                     case WIDENED_FLOATS ->
                         decoder.stored(Floats.asWritten((float) values.getDouble(taken + row)), Floats.Width.SINGLE);
-                    case WIDENED_HALVES ->
-                        decoder.stored(Floats.halfAsWritten(values.getDouble(taken + row)), Floats.Width.HALF);
+                    case WIDENED_HALVES -> decoder.stored(values.getDouble(taken + row), Floats.Width.HALF);
                     case TEXT -> decoder.decode(values.getString(taken + row).strip());
                 };
             } catch (BadCell e) {

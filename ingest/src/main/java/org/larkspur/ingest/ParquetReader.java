@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.DoubleUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -41,8 +42,20 @@ final class ParquetReader extends FormatReader {
     /** @param reference by position, since DuckDB renames a column whose name another has in any case */
     private record Stored(String reference, String type, boolean wideDecimal) {}
 
-    /** @param digits 0 unless it is a decimal */
-    private record Declared(String name, int digits, String physicalType) {
+    /**
+     * @param digits 0 unless it is a decimal
+     * @param isLocal whether it is a time that belongs to no zone
+     */
+    private record Declared(String name, int digits, String physicalType, boolean isLocal) {
+        /** For a column of dates or times. */
+        DoubleUnaryOperator conversionFrom(OldCalendar calendar) {
+            return switch (physicalType) {
+                case "INT32" -> calendar.conversionOf(OldCalendar.Stored.DATE);
+                case "INT96" -> calendar.conversionOf(OldCalendar.Stored.INT96);
+                default -> isLocal ? DoubleUnaryOperator.identity() : calendar.conversionOf(OldCalendar.Stored.INSTANT);
+            };
+        }
+
         /** DuckDB gives a float of 16 bits as one of 32. */
         String typeReadAs(String type) {
             return type.equals("FLOAT") && physicalType.equals("FIXED_LEN_BYTE_ARRAY") ? "FLOAT16" : type;
@@ -56,6 +69,9 @@ final class ParquetReader extends FormatReader {
     private final List<String> header = new ArrayList<>();
     private final Map<String, Stored> stored = new HashMap<>();
     private final Set<String> durations = new HashSet<>();
+
+    /** For each column of dates, from its stored days to those of today's calendar. */
+    private final Map<String, DoubleUnaryOperator> conversions = new HashMap<>();
 
     /** By column, what it has that cannot be read, and what to do. */
     private final Map<String, String> obstacles = new HashMap<>();
@@ -115,7 +131,7 @@ final class ParquetReader extends FormatReader {
     private Selected select(Field field) {
         Stored column = stored.get(field.name());
         if (needsDecoding(field)) {
-            return new Selected(field, "coalesce(" + text(column, field) + ", '')", Cells.TEXT);
+            return new Selected(field, "coalesce(" + text(column, field) + ", '')", Cells.TEXT, null);
         }
         String number = field.kind() == Column.Kind.DATE ? days(column) : number(column);
         return new Selected(
@@ -124,8 +140,9 @@ final class ParquetReader extends FormatReader {
                 switch (column.type) {
                     case "FLOAT" -> Cells.WIDENED_FLOATS;
                     case "FLOAT16" -> Cells.WIDENED_HALVES;
-                    default -> Cells.DOUBLES;
-                });
+                    default -> conversions.containsKey(field.name()) ? Cells.DAYS : Cells.DOUBLES;
+                },
+                conversions.get(field.name()));
     }
 
     /** Null unless it is whole. pandas stores keys as floats after a join, and those are exact only up to 2^53. */
@@ -251,7 +268,9 @@ final class ParquetReader extends FormatReader {
                                         "#" + (at + 1),
                                         fields.get(at).typeReadAs(description.getString("column_type")),
                                         fields.get(at).digits > MOST_EXACT_DIGITS));
-                        if (stored.get(name).type.equals("BIGINT")) {
+                        if (storedKind(name) == Column.Kind.DATE) {
+                            conversions.put(name, fields.get(at).conversionFrom(frame.calendar()));
+                        } else if (stored.get(name).type.equals("BIGINT")) {
                             frame.meaningOf(fields.get(at).name).ifPresent(meaning -> interpret(name, meaning));
                         }
                         frame.obstacleIn(fields.get(at).name, stored.get(name).type)
@@ -285,11 +304,16 @@ final class ParquetReader extends FormatReader {
     private static List<Declared> outermostFields(Statement statement, String literal) throws SQLException {
         List<Declared> fields = new ArrayList<>();
         try (ResultSet tree = statement.executeQuery(
-                "SELECT name, precision, type, num_children FROM parquet_schema(" + literal + ")")) {
+                "SELECT name, precision, type, logical_type LIKE '%isAdjustedToUTC=0%' is_local, num_children FROM parquet_schema("
+                        + literal + ")")) {
             tree.next();
             for (long nested = 0; tree.next(); nested += tree.getLong("num_children")) {
                 if (nested == 0) {
-                    fields.add(new Declared(tree.getString("name"), tree.getInt("precision"), tree.getString("type")));
+                    fields.add(new Declared(
+                            tree.getString("name"),
+                            tree.getInt("precision"),
+                            tree.getString("type"),
+                            tree.getBoolean("is_local")));
                 } else {
                     nested--;
                 }

@@ -19,6 +19,11 @@ import org.larkspur.algebra.catalog.Column;
 /** A folder of files with the same columns, as Spark and warehouses write. A folder such as year=2024 adds a column. */
 final class PartsReader extends FormatReader {
     private static final String NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__";
+
+    /** What other writers call the folder of the rows that have no value. These could be levels too. */
+    private static final Set<String> NULL_NAMES =
+            Set.of("NULL", "null", "__NULL__", "_NULL_", "\\N", "nan", "NaN", "NaT", "<NA>");
+
     private static final Pattern ESCAPES = Pattern.compile("(%\\p{XDigit}{2})+");
 
     /** @param partition the cells that its folders' names give to each of its rows */
@@ -26,6 +31,12 @@ final class PartsReader extends FormatReader {
         List<String> header() {
             return Stream.concat(reader.header().stream(), partition.keySet().stream())
                     .toList();
+        }
+
+        /** Null if the column is in the file. */
+        String cellOf(Field field) {
+            String cell = partition.get(field.name());
+            return cell != null && NULL_NAMES.contains(cell) && !field.levels().contains(cell) ? "" : cell;
         }
     }
 
@@ -182,8 +193,7 @@ final class PartsReader extends FormatReader {
     }
 
     private static void read(Part part, List<Field> fields, RowSource.Sink sink) throws IOException {
-        String[] given =
-                fields.stream().map(field -> part.partition.get(field.name())).toArray(String[]::new);
+        String[] given = fields.stream().map(part::cellOf).toArray(String[]::new);
         List<Field> stored = IntStream.range(0, given.length)
                 .filter(at -> given[at] == null)
                 .mapToObj(fields::get)

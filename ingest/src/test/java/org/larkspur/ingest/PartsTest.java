@@ -58,6 +58,31 @@ class PartsTest {
         assertThatThrownBy(() -> Export.drafted(folder)).hasMessageContaining("either decimals or thousands");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"NULL", "null", "nan", "NaN", "NaT", "%3CNA%3E", "%5CN", "__NULL__", "_NULL_", ""})
+    void aPartitionOfNullsIsAGapInEveryKindOfColumn(String mark) throws Exception {
+        String rows = "SELECT range AS key, 1 a FROM range(%d, %d)";
+        parquet(folder.resolve("loans/region=NA/term=36/day=2024-01-31/part-0.parquet"), rows.formatted(0, 60), "");
+        parquet(
+                folder.resolve("loans/region=@/term=@/day=@/part-0.parquet".replace("@", mark)),
+                rows.formatted(60, 120),
+                "");
+        parquet(folder.resolve("loans/region=WE/term=60/day=2024-01-31/part-0.parquet"), rows.formatted(120, 180), "");
+        Export export = Export.drafted(folder);
+        assertThat(export.columns().get(1).levels()).containsExactly("NA", "WE");
+        assertThat(export.rows())
+                .containsEntry(0L, List.of(1.0, 1.0, 36.0, 19753.0))
+                .containsEntry(60L, List.of(1.0, Double.NaN, Double.NaN, Double.NaN));
+    }
+
+    @Test
+    void unlessTheSchemaHasItsNameAsALevel() throws Exception {
+        parquet(folder.resolve("loans/region=nan/part-0.parquet"), "SELECT 1 a", "");
+        write(folder.resolve("loans.schema.json"), """
+                {"columns": [{"name": "a", "kind": "number"}, {"name": "region", "kind": "text", "levels": ["nan"]}]}""");
+        assertThat(Export.in(folder).column(1)).containsExactly(1.0);
+    }
+
     @Test
     void aPartitionIsAColumnUnlessAnotherSiteLacksIt() throws Exception {
         Path parts = parquet(

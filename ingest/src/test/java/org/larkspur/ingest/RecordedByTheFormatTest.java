@@ -135,10 +135,11 @@ class RecordedByTheFormatTest {
 
     /** By pyarrow. The nearest such float to 9999 is 10000. */
     @Test
-    void aFloatOf16BitsIsWhatWasWritten() throws IOException {
+    void aFloatOf16BitsIsReadAsItIsStored() throws IOException {
         Files.copy(Path.of("src/test/resources/parquet/pandas-halves.parquet"), folder.resolve("loans.parquet"));
         write(folder.resolve("loans.format.json"), "{\"missing\": [\"9999\"]}");
-        assertThat(Export.in(folder).column(0)).containsExactly(0.8, -12.34, 6e-8, 65504.0, Double.NaN, Double.NaN);
+        assertThat(Export.in(folder).column(0))
+                .containsExactly(0.7998046875, -12.34375, 0x1p-24, 65504.0, Double.NaN, Double.NaN);
     }
 
     @Test
