@@ -117,8 +117,8 @@ def _as_written(cells: Any) -> Matrix:
 
 
 def _widened(value: Any) -> float:
-    """A whole number of 16 bits stays as it is."""
-    return float(value if value.itemsize == 2 and value.is_integer() else str(value))
+    """A number of 16 bits stays as it is."""
+    return float(value if value.itemsize == 2 else str(value))
 
 
 def _elapsed_days(durations: Any, column: Column) -> Any:

@@ -58,6 +58,10 @@ class CellReader:
                 f"WHEN {among(word, ['-inf', '-infinity'])} THEN -{INF}",
                 f"ELSE {self._days(text) if column.kind == 'date' else self._number(text, self._define(raw, []))}",
             ]
+        if column.is_duration:
+            # Arrow's durations reach DuckDB as BIGINT ticks, and pandas writes them so to SQLite. Nothing tells those from days.
+            ticks = "'integer'" if self._is_sqlite else "'BIGINT'"
+            cases.insert(0, f"WHEN {self._define(f'typeof({raw})', [])} = {ticks} THEN NULL")
         value = self._define(case([f"WHEN {gap} THEN NULL", *cases]), [gap])
         return Reading(value, [self._define(f"{gap} OR {value} IS NOT NULL", [value])])
 
@@ -86,8 +90,11 @@ class CellReader:
             # Its cast takes any text for a number, such as 1,200 for 1. The comparison holds only for a true one.
             of_text = f"CAST({text} AS DOUBLE)"
             return f"CASE WHEN {value} = {cell} THEN {value} WHEN {of_text} = {text} THEN {of_text} END"
-        # By way of its text, a 32-bit 0.8 is 0.8, and not 0.800000012.
-        return f"CASE WHEN typeof({cell}) IN ('BOOLEAN', 'DOUBLE') THEN {value} ELSE CAST({text} AS DOUBLE) END"
+        # By way of its text, a 32-bit 0.8 is 0.8, and not 0.800000012. But DuckDB's FLOAT may hold a number of 16 bits, which
+        # is read as it is. Such a number is unchanged by Veltkamp's rounding to 11 bits.
+        spread = f"{value} * {2**42 + 1}"
+        is_half = f"CASE WHEN typeof({cell}) = 'FLOAT' THEN abs({value}) < 65536 AND {spread} - ({spread} - {value}) = {value} END"
+        return f"CASE WHEN typeof({cell}) IN ('BOOLEAN', 'DOUBLE') OR {is_half} THEN {value} ELSE CAST({text} AS DOUBLE) END"
 
     def _days(self, text: str) -> str:
         """Since 1970. A time is in UTC unless it has an offset."""

@@ -15,7 +15,6 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 from ...harness.command import ROOT
 from ...harness.command import larkspur as command
-from ..known.marks import known_issue
 from .books import ANY_SCRIPT, cluster_of
 from .engines import TABLE, queried
 
@@ -123,10 +122,13 @@ def test_a_32_bit_number_on_an_edge_stays_in_its_bin(client):
         assert_allclose(in_sql(model, "duckdb", rates, kind), scores, rtol=1e-12)
 
 
-def test_so_does_one_of_16_bits(client):
-    model, rates = fitted(client, "rate", encoding="onehot"), np.append(np.arange(1, 11) / 10, np.nan)
-    for cells in rates.astype(np.float16), [*rates[:-1].astype(np.float16), np.nan]:
-        assert_array_equal(model.predict({"rate": cells}), model.predict({"rate": rates}))
+@pytest.mark.parametrize("encoding", [{}, {"encoding": "onehot"}])
+def test_one_of_16_bits_is_read_as_it_is_stored(client, encoding):
+    model, halves = fitted(client, "rate", **encoding), np.append(np.arange(1, 11) / 10, np.nan).astype(np.float16)
+    scores = model.predict({"rate": halves.astype(float)})
+    for cells in halves, [*halves[:-1], np.nan]:
+        assert_array_equal(model.predict({"rate": cells}), scores)
+    assert_allclose(in_sql(model, "duckdb", halves.astype(float), "FLOAT"), scores, rtol=1e-12)
 
 
 def test_a_duration_is_read_in_days(client):
@@ -147,11 +149,19 @@ def test_a_duration_is_refused_where_the_lenders_have_plain_numbers(client):
         in_sql(model, "duckdb", ["400 days"], "INTERVAL")
 
 
-@known_issue("C23: DuckDB reads Arrow's durations from Parquet as plain ticks", symptom="ticks were scored as days")
-def test_a_durations_ticks_are_not_scored_as_days(client):
+@both
+def test_a_durations_ticks_are_not_scored_as_days(client, dialect):
+    """DuckDB reads Arrow's durations from Parquet as ticks, and pandas writes them so to SQLite."""
+    model, ticks = fitted(client, "late"), [pd.Timedelta(days=400).value, 86_400, 0]
+    assert in_sql(model, dialect, ticks, "BIGINT").isna().all()
+    scores = model.predict({"late": [400, np.nan]})
+    assert_allclose(in_sql(model, dialect, [400.0, np.nan]), scores, rtol=1e-12)
+    assert_allclose(in_sql(model, dialect, [None], "BIGINT"), scores[1:], rtol=1e-12)
+
+
+def test_days_may_be_a_type_of_integer_that_holds_no_ticks(client):
     model = fitted(client, "late")
-    [score] = in_sql(model, "duckdb", [pd.Timedelta(days=400).value], "BIGINT")
-    assert np.isnan(score) or score == pytest.approx(model.predict({"late": [400]})[0]), "ticks were scored as days"
+    assert_allclose(in_sql(model, "duckdb", [400], "INTEGER"), model.predict({"late": [400]}), rtol=1e-12)
 
 
 def test_a_period_is_read_as_its_first_day(client):

@@ -3,7 +3,6 @@ package org.larkspur.ingest;
 import java.text.Normalizer;
 import java.util.Currency;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -14,7 +13,7 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Currencies;
 
 /** The ways to write a currency beside an amount: its ISO code, or a sign that several currencies may share. */
-final class CurrencyNames {
+public final class CurrencyNames {
     private static final Pattern SIGN = Pattern.compile("\\p{Lu}{0,3}\\p{Sc}|(kr|Kr|zł|Kč|Ft|Fr|Rs|lei)\\.?|[円元]");
     private static final Set<String> CODES = Currency.getAvailableCurrencies().stream()
             .map(Currency::getCurrencyCode)
@@ -32,13 +31,34 @@ final class CurrencyNames {
         return CODES.contains(unit) || isSign(unit);
     }
 
-    /** Some columns' units as they are compared between sites. One that is not known, such as TEUR, is compared as it is written. */
-    static Map<String, String> among(Map<String, String> units, Set<String> durations, List<String> columns) {
-        Map<String, String> all = new HashMap<>(units);
-        durations.forEach(column -> all.put(column, Currencies.DURATION));
-        return all.entrySet().stream()
-                .filter(unit -> columns.contains(unit.getKey()))
-                .collect(Collectors.toMap(Map.Entry::getKey, unit -> codeOf(unit.getValue())));
+    public static boolean isCode(String unit) {
+        return CODES.contains(unit);
+    }
+
+    /**
+     * A site's units as {@link Currencies} compares them.
+     *
+     * @param written by column, as its cells or its format have them
+     * @param currency the site's, or empty if it states none
+     */
+    public static Map<String, String> atSite(Map<String, String> written, Set<String> notAmounts, String currency) {
+        Map<String, String> units = new HashMap<>();
+        notAmounts.forEach(column -> units.put(column, Currencies.NO_AMOUNT));
+        written.forEach((column, unit) ->
+                units.put(column, notAmounts.contains(column) ? codeOf(unit) : ofAmount(unit, currency)));
+        if (!currency.isEmpty()) {
+            units.put(Currencies.OTHER_COLUMNS, currency);
+        }
+        return units;
+    }
+
+    /** At a Canadian site $ is CAD. A unit such as "cents" or "thousands" says nothing without the site's currency. */
+    private static String ofAmount(String unit, String currency) {
+        String code = codeOf(unit);
+        if (currency.isEmpty() || unit.equals(Currencies.NO_AMOUNT) || unit.equals(Currencies.DURATION)) {
+            return code;
+        }
+        return mayMean(unit, currency) ? currency : isCode(code) ? code : "%s (%s)".formatted(code, currency);
     }
 
     /** Whether a cell's unit is a way to write its column's, as $ is for CAD. */

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.Schema;
 
 /** A source's rows, as its schema and its site's settings read them. */
@@ -18,6 +19,7 @@ final class DecodedRows implements RowSource {
     private final Schema schema;
     private final List<String> skip;
     private final Map<String, Set<String>> rareValues;
+    private final Set<String> notAmounts;
     private final boolean hasKinds;
     private final List<ControlTotal> totals;
 
@@ -33,6 +35,7 @@ final class DecodedRows implements RowSource {
         this.reader = reader;
         this.schema = agreed.fit(reader.columns(), reader.partitions());
         this.skip = agreed.skip();
+        this.notAmounts = agreed.notAmountsAmong(schema.names());
         this.rareAsListed = agreed.rare();
         this.hasKinds = !agreed.columns().isEmpty();
         this.rareValues = ColumnNames.byColumn(
@@ -57,8 +60,11 @@ final class DecodedRows implements RowSource {
     }
 
     @Override
-    public Map<String, String> currencies() throws IOException {
-        return CurrencyNames.among(survey().units(), reader.durations(), columns());
+    public Map<String, String> currencies(String ofSite) throws IOException {
+        Map<String, String> written = survey().units();
+        reader.durations().forEach(column -> written.put(column, Currencies.DURATION));
+        written.keySet().retainAll(Set.copyOf(columns()));
+        return CurrencyNames.atSite(written, notAmounts, ofSite);
     }
 
     @Override

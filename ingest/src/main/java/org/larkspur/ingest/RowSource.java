@@ -25,8 +25,12 @@ public interface RowSource {
         return true;
     }
 
-    /** By column, for those whose cells or format name one. */
-    default Map<String, String> currencies() throws IOException {
+    /**
+     * The units of its columns, as {@link org.larkspur.algebra.catalog.Currencies} compares them.
+     *
+     * @param ofSite the site's currency, or empty if it states none
+     */
+    default Map<String, String> currencies(String ofSite) throws IOException {
         return Map.of();
     }
 

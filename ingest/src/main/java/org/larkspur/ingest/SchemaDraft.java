@@ -17,7 +17,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.Column;
-import org.larkspur.algebra.catalog.Currencies;
 
 /**
  * Drafts a schema from files. It names a level only if enough rows of one file have it, so that the site could release
@@ -109,12 +108,14 @@ public final class SchemaDraft {
         Map<Path, SchemaFile> drafts = new LinkedHashMap<>();
         for (Path file : files) {
             try {
-                drafts.put(file, new SchemaFile(columns, skip, rare.get(file), List.of(), formatOf(file, kinds, skip)));
+                drafts.put(
+                        file,
+                        new SchemaFile(columns, skip, rare.get(file), List.of())
+                                .withFormat(formatOf(file, kinds, skip)));
             } catch (ImportException e) {
                 throw e.in(file);
             }
         }
-        requireOneCurrency(drafts, List.copyOf(kinds.keySet()));
         return drafts;
     }
 
@@ -146,19 +147,6 @@ public final class SchemaDraft {
             }
         });
         return survey.format();
-    }
-
-    private void requireOneCurrency(Map<Path, SchemaFile> drafts, List<String> columns) throws ImportException {
-        Currencies currencies = new Currencies();
-        for (Map.Entry<Path, SchemaFile> draft : drafts.entrySet()) {
-            SourceFiles.requireSame(
-                    currencies,
-                    draft.getKey(),
-                    CurrencyNames.among(
-                            draft.getValue().format().units(),
-                            readers.get(draft.getKey()).durations(),
-                            columns));
-        }
     }
 
     private void tallyText(Path file, List<String> skip) throws IOException {

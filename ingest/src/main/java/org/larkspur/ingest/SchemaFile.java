@@ -1,12 +1,14 @@
 package org.larkspur.ingest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,6 +35,7 @@ import org.larkspur.algebra.catalog.Schema;
  *
  * @param columns none if there is no schema, so that all the file's columns are numbers
  * @param skip the columns of the file that are left out, such as names and addresses
+ * @param notAmounts columns of numbers that are no amounts of money, and so may be pooled where sites' currencies differ
  * @param rare for each text column, the values that this site counts as {@link #OTHER}; they never leave it
  * @param usualOrder where there is no schema, the order to keep if the file has just these columns
  * @param format how this site writes the file
@@ -40,6 +43,7 @@ import org.larkspur.algebra.catalog.Schema;
 public record SchemaFile(
         List<Column> columns,
         List<String> skip,
+        @JsonProperty("not_amounts") List<String> notAmounts,
         Map<String, Set<String>> rare,
         List<String> usualOrder,
 
@@ -57,7 +61,7 @@ public record SchemaFile(
     static final String RARE = ".rare.json";
 
     private static final int LEVELS_SHOWN = 12;
-    private static final ObjectMapper JSON = JsonMapper.builder()
+    static final ObjectMapper JSON = JsonMapper.builder()
             .enable(SerializationFeature.INDENT_OUTPUT, SerializationFeature.WRITE_ENUMS_USING_TO_STRING)
             .enable(DeserializationFeature.READ_ENUMS_USING_TO_STRING, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -79,13 +83,14 @@ public record SchemaFile(
     }
 
     public SchemaFile(List<Column> columns, List<String> skip, Map<String, Set<String>> rare, List<String> usualOrder) {
-        this(columns, skip, rare, usualOrder, Format.NONE);
+        this(columns, skip, List.of(), rare, usualOrder, Format.NONE);
     }
 
     public SchemaFile {
         format = format == null ? Format.NONE : format;
         columns = columns == null ? List.of() : List.copyOf(columns);
         skip = skip == null ? List.of() : List.copyOf(skip);
+        notAmounts = notAmounts == null ? List.of() : List.copyOf(notAmounts);
         rare = rare == null ? Map.of() : rare;
         usualOrder = usualOrder == null ? List.of() : usualOrder;
         if (columns.stream()
@@ -100,7 +105,7 @@ public record SchemaFile(
 
     /** For the version after one whose columns were these. */
     public SchemaFile keepingOrder(List<String> names) {
-        return columns.isEmpty() ? new SchemaFile(columns, skip, rare, names, format) : this;
+        return columns.isEmpty() ? new SchemaFile(columns, skip, notAmounts, rare, names, format) : this;
     }
 
     /** What a folder says of a dataset, with the fallback's in place of any file that it lacks. */
@@ -131,7 +136,7 @@ public record SchemaFile(
     /** Writes the files that {@link #in} reads, and returns them. */
     public List<Path> saveIn(Path folder, String dataset) throws IOException {
         List<Path> written = new ArrayList<>();
-        if (!columns.isEmpty() || !skip.isEmpty()) {
+        if (!columns.isEmpty() || !skip.isEmpty() || !notAmounts.isEmpty()) {
             written.add(Files.write(
                     folder.resolve(dataset + SHARED),
                     withRare(Map.of()).withFormat(Format.NONE).json()));
@@ -180,7 +185,7 @@ public record SchemaFile(
     }
 
     SchemaFile withRare(Map<String, Set<String>> values) {
-        return new SchemaFile(columns, skip, values, usualOrder, format);
+        return new SchemaFile(columns, skip, notAmounts, values, usualOrder, format);
     }
 
     /** Forgets these rare values, but for {@link #ANY} and those like NA, which say how to read a file and are no borrower's own. */
@@ -198,7 +203,20 @@ public record SchemaFile(
     }
 
     public SchemaFile withFormat(Format own) {
-        return new SchemaFile(columns, skip, rare, usualOrder, own);
+        return new SchemaFile(columns, skip, notAmounts, rare, usualOrder, own);
+    }
+
+    public SchemaFile withNotAmounts(List<String> names) {
+        return new SchemaFile(columns, skip, names, rare, usualOrder, format);
+    }
+
+    /** As these columns spell them. */
+    Set<String> notAmountsAmong(List<String> names) throws ImportException {
+        return ColumnNames.byColumn(
+                        notAmounts.stream().distinct().collect(Collectors.toMap(name -> name, _ -> true)),
+                        names,
+                        "\"not_amounts\" in <dataset>" + SHARED)
+                .keySet();
     }
 
     public SchemaFile withDecimalComma() {
@@ -286,7 +304,9 @@ public record SchemaFile(
         } catch (JsonProcessingException e) {
             String problem = e.getCause() instanceof IllegalArgumentException invalid
                     ? invalid.getMessage()
-                    : e.getOriginalMessage();
+                    : e instanceof InvalidFormatException odd && PossibleDates.OPEN_KIND.equals(odd.getValue())
+                            ? "a column's kind is still \"?\". " + PossibleDates.ADVICE
+                            : e.getOriginalMessage();
             throw new ImportException(problem + " (line " + e.getLocation().getLineNr() + ")").in(file);
         }
     }

@@ -6,14 +6,12 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.id.DatasetName;
 
 /** The datasets of a folder. The source of each is a file, such as {@code <dataset>.parquet}, or a folder of parts. */
@@ -151,14 +149,6 @@ public final class SourceFiles {
                 // Opening the source will meet the same, and say so.
             }
         });
-    }
-
-    /** @throws ImportException if a source names another currency for a column than one before it */
-    public static void requireSame(Currencies earlier, Path source, Map<String, String> named) throws ImportException {
-        Optional<String> conflict = earlier.conflictWith(source.toString(), named);
-        if (conflict.isPresent()) {
-            throw new ImportException(conflict.get() + ". " + Currencies.remedy(nameOf(source)));
-        }
     }
 
     private static DatasetName datasetOf(Path file) throws ImportException {

@@ -127,15 +127,6 @@ class CellsTest {
         assertThat(drafted(cells.split(";", -1)).columns().getFirst().kind()).isEqualTo(Column.Kind.TEXT);
     }
 
-    @Test
-    void twoSitesAmountsAreInOneCurrency() throws IOException {
-        Path euros = write(folder.resolve("a.csv"), "x\n12.50 EUR\n");
-        assertThat(SchemaDraft.of(List.of(euros, write(folder.resolve("b.csv"), "x\n€7\n")), 50))
-                .hasSize(2);
-        assertThatThrownBy(() -> SchemaDraft.of(List.of(euros, write(folder.resolve("b.csv"), "x\n$7\n")), 50))
-                .hasMessageContainingAll("column 'x' is in USD at ", "b.csv, but in EUR at ");
-    }
-
     @ParameterizedTest
     @CsvSource({"$7, CAD", "7 kr., SEK", "¥7, JPY", "€7, EUR"})
     void aFormatSaysWhichCurrencyASignStandsFor(String cell, String code) throws IOException {
@@ -143,7 +134,7 @@ class CellsTest {
         write(folder.resolve("loans.format.json"), "{\"units\": {\"x\": \"" + code + "\"}}");
         assertThat(Export.in(folder).column(0)).containsExactly(7.0);
         assertThat(SourceFiles.open(file, SchemaFile.in(folder, "loans", SchemaFile.NONE))
-                        .currencies())
+                        .currencies(""))
                 .containsEntry("x", code);
 
         write(file, "key,x\n1,£7\n");

@@ -99,7 +99,7 @@ class RecordedByTheFormatTest {
                 write(folder.resolve("loans/part-1.csv"), "key,delay\n1,\n").getParent();
         Files.copy(Path.of("src/test/resources/parquet/pandas-durations.parquet"), parts.resolve("part-2.parquet"));
         assertThat(Export.in(folder).rows()).hasSizeGreaterThan(1).containsEntry(1L, List.of(Double.NaN));
-        assertThat(SourceFiles.open(parts, SchemaFile.NONE).currencies()).containsEntry("delay", "elapsed days");
+        assertThat(SourceFiles.open(parts, SchemaFile.NONE).currencies("")).containsEntry("delay", "elapsed days");
     }
 
     @Test

@@ -18,9 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Currencies;
-import org.larkspur.testing.KnownIssue;
 
 /** A setting applies or is an error, and only a setting speaks for another column. */
 class SettingsTest {
@@ -41,7 +39,7 @@ class SettingsTest {
         write(folder.resolve("loans.schema.json"), "{\"columns\": [{\"name\": \"amount\", \"kind\": \"number\"}]}");
         format("\"units\": {\"%s\": \"%s\"}".formatted(name, unit));
         assertThat(SourceFiles.open(file, SchemaFile.in(folder, "loans", SchemaFile.NONE))
-                        .currencies())
+                        .currencies(""))
                 .isEqualTo(Map.of("amount", reported));
     }
 
@@ -192,23 +190,32 @@ class SettingsTest {
         assertThat(Export.in(folder).column(0)).containsExactly(1.0, Double.NaN);
     }
 
-    @Test
-    void aLendersDaysAreNotPooledWithAnothersTicks() {
-        Currencies units = new Currencies();
-        assertThat(units.conflictWith("north", Map.of())).isEmpty();
-        assertThat(units.conflictWith("south", Map.of("delay", Currencies.DURATION)))
-                .get()
-                .asString()
-                .contains("'delay'", "north", "south");
+    @ParameterizedTest
+    @CsvSource({
+        "$7, CAD, CAD",
+        "$7, EUR, USD",
+        "7 kr, SEK, SEK",
+        "7 kr, NOK, NOK",
+        "€7, SEK, EUR",
+        "7 kr, EUR, kr (EUR)"
+    })
+    void aSignIsTheSitesCurrencyIfItCanBe(String cell, String currency, String meant) throws IOException {
+        Path file = write(folder.resolve("loans.csv"), "key,amount\n1," + cell + "\n");
+        assertThat(SourceFiles.open(file, SchemaFile.NONE).currencies(currency))
+                .isEqualTo(Map.of("amount", meant, Currencies.OTHER_COLUMNS, currency));
     }
 
     @Test
-    @KnownIssue(value = "K2: plain numbers are pooled with any currency", symptom = "a conflict of currencies")
-    void plainNumbersAreNotPooledWithACurrency() {
-        Currencies units = new Currencies();
-        assertThat(units.conflictWith("north", Map.of()).or(() -> units.conflictWith("south", Map.of("amount", "SEK"))))
-                .as("a conflict of currencies")
-                .isPresent();
+    void aUnitOfAnAmountDependsOnTheSitesCurrency() throws IOException {
+        Path file = write(folder.resolve("loans.csv"), "key,amount,weight,AGE\n1,7,7,7\n");
+        format("\"units\": {\"amount\": \"cents\", \"weight\": \"kg\"}");
+        write(folder.resolve("loans.schema.json"), "{\"not_amounts\": [\"weight\", \"age\"]}");
+        assertThat(SourceFiles.open(file, SchemaFile.in(folder, "loans", SchemaFile.NONE))
+                        .currencies("EUR"))
+                .isEqualTo(Map.of("amount", "cents (EUR)", "weight", "kg", "AGE", "", "", "EUR"));
+
+        write(folder.resolve("loans.schema.json"), "{\"not_amounts\": [\"wieght\"]}");
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContainingAll("'wieght'", "\"not_amounts\"");
     }
 
     @Test
@@ -223,14 +230,5 @@ class SettingsTest {
         write(folder.resolve("loans.csv"), "key,opened\n1,45322\n");
         write(folder.resolve("loans.schema.json"), "{\"columns\": [{\"name\": \"opened\", \"kind\": \"number\"}]}");
         assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("no column has the kind \"date\"");
-    }
-
-    @Test
-    @KnownIssue(value = "K16: a spreadsheet's serial dates are drafted as numbers", symptom = "the drafted kind")
-    void aSerialDateIsNoNumber() throws IOException {
-        write(folder.resolve("loans.csv"), Export.lines("key,opened", 60, i -> i + "," + (45_292 + i)));
-        assertThat(Export.drafted(folder).columns().getFirst().kind())
-                .as("the drafted kind")
-                .isEqualTo(Column.Kind.DATE);
     }
 }

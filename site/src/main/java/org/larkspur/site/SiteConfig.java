@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.ingest.CurrencyNames;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.protocol.disk.PrivateFolder;
 import org.larkspur.site.boundary.KeptSegments;
@@ -32,7 +33,8 @@ import org.larkspur.site.boundary.KeptSegments;
  * @param memoryBytes the budget for all that grows with rows
  * @param diskShare of the free space under {@code stateDir}, that the spill may count on; 1 unless sites share a disk
  * @param http where health, metrics and publication are served
- * @param trial whether it takes an export whose number of rows nobody has stated. That lets a local cluster take plain files.
+ * @param currency the ISO code of its amounts. While it is empty the site serves what it has, and only a trial publishes
+ * @param trial whether it takes an export whose rows, currency and kinds nobody has stated. That lets a local cluster take plain files.
  *     It is off because a subtotal or a copied part may then count as loans. Leave it off at a real site. See journal/5100
  */
 public record SiteConfig(
@@ -53,6 +55,7 @@ public record SiteConfig(
         double diskShare,
         int scanThreads,
         Http http,
+        String currency,
         boolean trial) {
 
     /** PEM files. */
@@ -76,6 +79,9 @@ public record SiteConfig(
         if (!(diskShare > 0 && diskShare <= 1)) {
             throw new IllegalArgumentException("diskShare must be above 0, and at most 1");
         }
+        if (!currency.isEmpty() && !CurrencyNames.isCode(currency)) {
+            throw new IllegalArgumentException("currency must be an ISO 4217 code, such as \"EUR\"");
+        }
         if (lies(boundaryLogCopy, stateDir) || lies(markDir, stateDir) || lies(boundaryLogCopy, boundaryLog)) {
             throw new IllegalArgumentException(
                     "boundary_log_copy and mark_dir must lie outside state_dir, and the log's copies apart");
@@ -87,7 +93,9 @@ public record SiteConfig(
 
     public static SiteConfig read(Path file) throws IOException {
         return JsonFile.read(
-                file, SiteConfig.class, Map.of("disk_share", 1, "boundary_log_archives", List.of(), "trial", false));
+                file,
+                SiteConfig.class,
+                Map.of("disk_share", 1, "boundary_log_archives", List.of(), "currency", "", "trial", false));
     }
 
     public void write(Path file) throws IOException {

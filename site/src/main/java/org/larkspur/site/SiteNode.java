@@ -203,6 +203,7 @@ public record SiteNode(
                 GRACE,
                 logFolders,
                 () -> policy.current().needsApprovals(),
+                config.currency(),
                 config.trial());
     }
 

@@ -75,6 +75,7 @@ class SiteMainTest {
                     1,
                     1,
                     new SiteConfig.Http("127.0.0.1", free.getLocalPort()),
+                    "",
                     true);
         }
         config.write(root.resolve("site.json"));

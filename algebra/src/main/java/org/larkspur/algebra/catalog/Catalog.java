@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -112,15 +111,7 @@ public final class Catalog {
                     NO_SUCH_DATASET + " '" + dataset + "'",
                     "The datasets are " + maps.keySet() + ".");
         }
-        Currencies currencies = new Currencies();
         for (Holding holding : map.holdings()) {
-            Optional<String> conflict = currencies.conflictWith(holding.site().name(), holding.currencies());
-            if (conflict.isPresent()) {
-                throw new LarkspurException(
-                        ErrorCode.SCRIPT_ERROR,
-                        "in '" + dataset + "', " + conflict.get(),
-                        Currencies.remedy(dataset.name()));
-            }
             if (!holding.schema().equals(map.schema())) {
                 throw new LarkspurException(
                         ErrorCode.SCRIPT_ERROR,

@@ -1,48 +1,78 @@
 package org.larkspur.algebra.catalog;
 
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 
-/** Amounts are never converted, so the sites that name a currency for a column must all name the same one. */
-public final class Currencies {
-    /** The unit of a duration. Plain numbers beside it may be raw ticks, so every holder must name this unit if one does. */
+/**
+ * The units of one holder's columns. Numbers are never converted, so a column can be pooled only if all its holders have it in
+ * the same unit. A column of numbers is in its holder's currency, unless it has a unit of its own or is no amount.
+ *
+ * @param holder its name, for messages
+ * @param units by column, with the holder's currency under {@link #OTHER_COLUMNS}
+ */
+public record Currencies(String holder, Map<String, String> units) {
+    /** No column has this name. */
+    public static final String OTHER_COLUMNS = "";
+
+    /** The unit of a column that has none, and that its schema lists as no amount. */
+    public static final String NO_AMOUNT = "";
+
     public static final String DURATION = "elapsed days";
 
-    private final Map<String, Map.Entry<String, String>> first = new TreeMap<>();
-    private final Map<String, Map<String, String>> holders = new TreeMap<>();
-
-    /**
-     * Notes what one more holder says, and tells how that contradicts an earlier one.
-     *
-     * @param named the currency of each column for which it names one
-     */
-    public Optional<String> conflictWith(String holder, Map<String, String> named) {
-        for (String column : new TreeSet<>(named.keySet())) {
-            Map.Entry<String, String> known = first.computeIfAbsent(column, _ -> Map.entry(holder, named.get(column)));
-            if (!known.getValue().equals(named.get(column))) {
-                return Optional.of("column '%s' is in %s at %s, but in %s at %s"
-                        .formatted(column, named.get(column), holder, known.getValue(), known.getKey()));
+    /** By position, the columns whose holders differ, each with words that name two of them. */
+    public static SortedMap<Integer, String> conflicts(Schema schema, List<Currencies> holders) {
+        SortedMap<Integer, String> conflicts = new TreeMap<>();
+        if (holders.stream().allMatch(other -> other.units.equals(holders.getFirst().units))) {
+            return conflicts;
+        }
+        for (int at = 0; at < schema.size(); at++) {
+            Column column = schema.columns().get(at);
+            Currencies first = holders.getFirst();
+            Optional<Currencies> other = holders.stream()
+                    .filter(one -> !one.unitOf(column).equals(first.unitOf(column)))
+                    .findFirst();
+            if (other.isPresent()
+                    && !holders.stream().allMatch(one -> NO_AMOUNT.equals(one.units.get(column.name())))) {
+                conflicts.put(
+                        at,
+                        "column '%s' is %s, but %s"
+                                .formatted(column.name(), other.get().describe(column), first.describe(column)));
             }
         }
-        holders.put(holder, named);
-        return first.entrySet().stream()
-                .filter(column -> column.getValue().getValue().equals(DURATION))
-                .flatMap(column -> holders.keySet().stream()
-                        .filter(other -> !holders.get(other).containsKey(column.getKey()))
-                        .map(other ->
-                                "column '%s' is in %s at %s, but has plain numbers at %s, which may be a duration's raw ticks"
-                                        .formatted(
-                                                column.getKey(),
-                                                DURATION,
-                                                column.getValue().getKey(),
-                                                other)))
-                .findFirst();
+        return conflicts;
+    }
+
+    public static List<Currencies> of(Collection<Holding> holdings) {
+        return holdings.stream()
+                .map(holding -> new Currencies(holding.site().name(), holding.currencies()))
+                .toList();
     }
 
     public static String remedy(String dataset) {
-        return "Its owners must convert it to one currency or unit, and name that in %s.format.json, as in {\"units\": {\"amount\": \"EUR\"}}."
+        return ("If it is no amount of money, its owners must list it under \"not_amounts\" in %1$s.schema.json. Otherwise they must"
+                        + " convert it to one unit, and name that in %1$s.format.json, as in {\"units\": {\"amount\": \"EUR\"}}."
+                        + " A site states the currency of all its other amounts as \"currency\" in its configuration.")
                 .formatted(dataset);
+    }
+
+    /** A holder that calls a column no amount still agrees with one of the same currency that does not yet. */
+    private Optional<String> unitOf(Column column) {
+        return Stream.of(column.name(), OTHER_COLUMNS)
+                .filter(_ -> column.kind() == Column.Kind.NUMBER)
+                .map(name -> units.getOrDefault(name, NO_AMOUNT))
+                .filter(unit -> !unit.equals(NO_AMOUNT))
+                .findFirst();
+    }
+
+    private String describe(Column column) {
+        return (NO_AMOUNT.equals(units.get(column.name()))
+                        ? "no amount"
+                        : "in " + unitOf(column).orElse("no stated unit"))
+                + " at " + holder;
     }
 }

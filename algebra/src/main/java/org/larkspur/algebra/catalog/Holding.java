@@ -13,7 +13,7 @@ import org.larkspur.algebra.id.SiteId;
  * @param meanKey puts the sites in order, since no single key may leave; it is coarsely rounded, and NaN if the rows have
  *     no keys
  * @param meanKeyRest what a double cannot hold of that, which for keys of 16 digits or more may be all that two sites differ in
- * @param currencies by column, for those whose currency the site knows
+ * @param currencies the units of its columns, as in {@link Currencies}
  */
 public record Holding(
         SiteId site,

@@ -91,14 +91,12 @@ final class PooledData {
         List<Holding> holdings = new ArrayList<>();
         Map<SiteId, List<Row>> rowsAt = new HashMap<>();
         int height = 0;
-        Currencies currencies = new Currencies();
         try {
             Map<DataFile, SchemaFile> schemas = DataFile.schemas(files, owner);
             for (DataFile file : files) {
                 List<Row> rows = new ArrayList<>();
                 Holding holding = collect(file, schemas.get(file), rows, height);
                 holdings.add(holding);
-                SourceFiles.requireSame(currencies, file.path(), holding.currencies());
                 if (!holding.schema().equals(holdings.getFirst().schema())) {
                     throw new CommandFailure(file.path() + ": it does not have the columns of "
                             + files.getFirst().path());
@@ -110,6 +108,7 @@ final class PooledData {
             throw new UncheckedIOException(e);
         }
         FederationMap map = new FederationMap(name, holdings);
+        requireSameUnits(map);
         DoubleBuffer cells = DoubleBuffer.allocate(height * map.cols());
         ByteBuffer keys = ByteBuffer.allocate(height * Long.BYTES);
         for (SiteId site : map.sites()) {
@@ -125,6 +124,17 @@ final class PooledData {
                         ? Optional.of(HexFormat.of().formatHex(Sha256.begin().digest(keys.array())))
                         : Optional.empty(),
                 map.holdings());
+    }
+
+    /** A pooled matrix does not tell which of its columns a script uses, so all must agree. */
+    private static void requireSameUnits(FederationMap map) {
+        SortedMap<Integer, String> conflicts = Currencies.conflicts(map.schema(), Currencies.of(map.holdings()));
+        if (!conflicts.isEmpty()) {
+            throw new LarkspurException(
+                    ErrorCode.SCRIPT_ERROR,
+                    "in '" + map.dataset() + "', " + conflicts.firstEntry().getValue(),
+                    Currencies.remedy(map.dataset().name()));
+        }
     }
 
     /** Fills in one site's rows, in the order of their keys, or of the file if it has none. Two sites may use the same key. */
@@ -159,7 +169,7 @@ final class PooledData {
                     source.hasKeys() ? (double) meanKey : Double.NaN,
                     Holding.restOf(meanKey),
                     KeyDigest.EMPTY,
-                    source.currencies());
+                    source.currencies(""));
         } catch (ImportException refused) {
             throw new CommandFailure(refused.in(file.path()).getMessage());
         }

@@ -112,6 +112,7 @@ record Wiring(RunFolder folder, ClusterLayout layout) {
                 diskShare(name),
                 cpuShare(name).threads(),
                 new SiteConfig.Http(Ports.HOST, ports.metrics(name)),
+                "",
                 true);
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Subcommand;
 import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.PossibleDates;
 import org.larkspur.ingest.SchemaDraft;
 import org.larkspur.ingest.SchemaFile;
 import org.larkspur.ingest.SourceFiles;
@@ -40,7 +41,8 @@ public final class SchemaCommand extends Subcommand {
         }
         SchemaFile draft = SchemaDraft.of(
                         List.of(file), own.skip(), _ -> own.format(), Math.max(threshold, SitePolicy.LEAST_THRESHOLD))
-                .get(file);
+                .get(file)
+                .withNotAmounts(own.notAmounts());
         List<Path> written = draft.saveIn(folder, dataset);
 
         out().println("Wrote " + written.getFirst() + ". Review it, and agree on one schema with the other sites.");
@@ -53,6 +55,9 @@ public final class SchemaCommand extends Subcommand {
                     + draft.format().summary() + ".");
         }
         try {
+            for (String column : PossibleDates.leaveOpen(file, draft)) {
+                out().println("The kind of '%s' is left open. %s.".formatted(column, PossibleDates.ADVICE));
+            }
             SourceFiles.open(file, draft).sendTo((_, _, _) -> {});
         } catch (ImportException misfit) {
             throw new CommandFailure(misfit.in(file).getMessage());

@@ -273,6 +273,7 @@ class SiteFilesTest {
                 1,
                 1,
                 new SiteConfig.Http("127.0.0.1", 0),
+                "",
                 true);
     }
 }

@@ -44,6 +44,14 @@ class SchemaCommandTest {
     }
 
     @Test
+    void leavesOpenAKindThatOnlyTheOwnerKnows() throws IOException {
+        Path file = Files.writeString(folder.resolve("loans.csv"), "opened,age\n" + "45322,31\n".repeat(50));
+        Path schema = Files.writeString(folder.resolve("loans.schema.json"), "{\"not_amounts\": [\"age\"]}");
+        assertThat(Invocation.of("schema", file).succeeded().out()).contains("The kind of 'opened' is left open");
+        assertThat(schema).content().containsOnlyOnce("\"?\"").contains("not_amounts");
+    }
+
+    @Test
     void leavesAListOfRareValuesAlone() throws IOException {
         Path file = Files.writeString(folder.resolve("loans.csv"), "home\nown\n");
         Path rare = Files.writeString(folder.resolve("loans.rare.json"), "{\"home\": [\"tent\"]}");

@@ -86,6 +86,7 @@ final class Lender implements AutoCloseable {
                         Duration.ZERO,
                         List.of(),
                         () -> true,
+                        "",
                         true),
                 export(book));
         this.evaluator = new Evaluator(1, 1 << 26, root.resolve("spill"));

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.catalog.Withheld;
 import org.larkspur.algebra.id.DataVersion;
@@ -42,20 +43,22 @@ final class LeaderHandoff {
     private static final String ANNOUNCED_SINCE = PREFIX + "announced-since/";
     private static final Duration ROLL_PERIOD = Duration.ofSeconds(4);
 
-    /** An announcement without its place in the log, and without the holdings, which follow from the rest. */
+    /** An announcement without its place in the log, and without the holdings, which follow from the rest but for their currencies. */
     private record Recorded(
             DataVersion version,
             PublicationState publication,
             List<Withheld> withheld,
             Optional<MaskedTerms> masked,
-            boolean needsApprovals) {
+            boolean needsApprovals,
+            List<Currencies> currencies) {
         static Recorded of(Announcement announcement) {
             return new Recorded(
                     announcement.version(),
                     announcement.publication(),
                     announcement.withheld(),
                     announcement.masked(),
-                    announcement.needsApprovals());
+                    announcement.needsApprovals(),
+                    Currencies.of(announcement.holdings()));
         }
     }
 

@@ -29,6 +29,7 @@ public sealed interface Datasets {
         @Override
         public Value read(Graph graph, DatasetName name) {
             FederationMap map = catalog.map(name);
+            graph.mixedUnits().note(map);
             Columns columns = Columns.of(graph, map.cols(), () -> RowExpr.source(name, map.cols()));
             return new Rows(
                     new RowSet(map, List.of()),

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.PossibleDates;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.ingest.SchemaFile;
 import org.larkspur.ingest.SourceFiles;
@@ -34,9 +35,14 @@ public final class ImportProcess {
             boolean keepsDecimalComma,
             Map<String, Set<String>> absentRareValues) {}
 
-    /** @return each task's table, in order */
-    static List<Written> run(List<Task> tasks, Path scratch, Secret keySecret) throws IOException {
-        List<String> arguments = new ArrayList<>(List.of(keySecret.file().toString()));
+    /**
+     * @param needsKinds whether {@link PossibleDates} are refused
+     * @return each task's table, in order
+     */
+    static List<Written> run(List<Task> tasks, Path scratch, StoreSettings site, boolean needsKinds)
+            throws IOException {
+        List<String> arguments = new ArrayList<>(
+                List.of(site.keyDigestSecret().file().toString(), site.currency(), Boolean.toString(needsKinds)));
         for (Task task : tasks) {
             arguments.addAll(List.of(
                     task.source().toString(),
@@ -68,22 +74,25 @@ public final class ImportProcess {
         throw new IOException(task.source() + ": the reader was killed, or crashed on this file");
     }
 
-    /** Takes the key secret's file, and then a source, a schema and a draft for each table. */
+    /** Takes the key secret's file, the site's currency and whether it needs kinds, and then a source, a schema and a draft for each table. */
     public static void main(String[] arguments) {
         ChildJvm.dieWithTheSite();
-        SourceFiles.expect(Path.of(arguments[1]));
+        SourceFiles.expect(Path.of(arguments[3]));
         ObjectMapper json = new ObjectMapper();
         PrintStream reports = new PrintStream(System.out, true, StandardCharsets.UTF_8);
         Secret keySecret = new Secret(Path.of(arguments[0]));
         try {
-            for (int i = 1; i < arguments.length; i += 3) {
-                RowSource source = SourceFiles.open(
-                        Path.of(arguments[i]), SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE));
+            for (int i = 3; i < arguments.length; i += 3) {
+                SchemaFile schema = SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE);
+                RowSource source = SourceFiles.open(Path.of(arguments[i]), schema);
+                if (Boolean.parseBoolean(arguments[2])) {
+                    PossibleDates.requireStated(Path.of(arguments[i]), schema);
+                }
                 TableId table = TableWriter.write(source, new TableDraft(Path.of(arguments[i + 2])), keySecret);
                 reports.println(WRITTEN
                         + json.writeValueAsString(new Written(
                                 table,
-                                source.currencies(),
+                                source.currencies(arguments[1]),
                                 source.showsDecimalCommaAmongCommas(),
                                 source.absentRareValues())));
             }

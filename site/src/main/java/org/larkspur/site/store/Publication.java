@@ -20,7 +20,7 @@ import org.larkspur.algebra.id.DatasetName;
 public record Publication(DataVersion version, List<Part> parts) {
     /**
      * @param schema the archive's name for the schema by which it was imported; empty for rows from a program
-     * @param currencies by column, for those whose currency is known
+     * @param currencies the units of its columns, as {@link UnitsRule} reads them
      * @param alias what stands for the table in a version's name, if not its own name: a migrated table keeps its versions so
      * @param history the text of its {@link RowHistory}; empty until it is published, or if none was recorded
      */

@@ -166,7 +166,7 @@ public final class SiteStore implements AutoCloseable {
         this.files = new VersionFiles(settings);
         this.missed = new MissedPublication(files, settings.archiveFolder());
         this.archive = new VersionArchive(settings.archiveFolder(), files);
-        this.importer = new TableImporter(directory, archive, settings.keyDigestSecret());
+        this.importer = new TableImporter(directory, archive, settings);
         this.restorer = new TableRestorer(directory, archive, importer, settings.keyDigestSecret());
         this.appender = new TableAppender(directory, archive, importer, restorer, settings.keyDigestSecret());
         this.recorder = new VersionRecorder(settings, directory, archive, restorer, versions, files, missed);

@@ -24,7 +24,7 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
                     settings.site(),
                     part.dataset(),
                     segments,
-                    part.currencies(),
+                    new UnitsRule(settings, directory).of(part),
                     beginningsOf(part, versions),
                     new BatchRule(settings, directory, restorer).historyOf(part, publication));
             tables.put(part.dataset(), table);

@@ -16,7 +16,8 @@ import org.larkspur.algebra.id.SiteId;
  * @param grace how long all versions stay after a start, so that the jobs that had pinned them can pin them again
  * @param logFolders those of the boundary log, where the number of the last publication is noted too
  * @param needsApprovals whether the policy, as it stands, admits only some scripts
- * @param trial whether it takes an export without a control total
+ * @param currency that of its amounts, or empty
+ * @param trial whether it takes an export without a control total, a currency or stated kinds
  */
 public record StoreSettings(
         SiteId site,
@@ -28,6 +29,7 @@ public record StoreSettings(
         Duration grace,
         List<Path> logFolders,
         BooleanSupplier needsApprovals,
+        String currency,
         boolean trial) {
     /** For a trial's store that has no boundary log beside it, and admits any script. */
     public StoreSettings(
@@ -38,6 +40,17 @@ public record StoreSettings(
             Secret siteSecret,
             IntSupplier threshold,
             Duration grace) {
-        this(site, folder, archiveFolder, keyDigestSecret, siteSecret, threshold, grace, List.of(), () -> false, true);
+        this(
+                site,
+                folder,
+                archiveFolder,
+                keyDigestSecret,
+                siteSecret,
+                threshold,
+                grace,
+                List.of(),
+                () -> false,
+                "",
+                true);
     }
 }

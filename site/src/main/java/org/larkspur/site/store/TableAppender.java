@@ -3,13 +3,11 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.ingest.ImportException;
@@ -78,7 +76,11 @@ record TableAppender(
         requireColumnsAlike(old.schema(), fresh.schema());
         return new Addition(
                 served,
-                new Part(added.dataset(), added.table(), added.schema(), currenciesOf(served, added)),
+                new Part(
+                        added.dataset(),
+                        added.table(),
+                        added.schema(),
+                        importer.units().afterAppend(served, added, WHOLE)),
                 old,
                 fresh,
                 holdsAlready(old, fresh, served.dataset()));
@@ -134,30 +136,6 @@ record TableAppender(
         return of.names().stream()
                 .filter(Predicate.not(among.names()::contains))
                 .findFirst();
-    }
-
-    private Map<String, String> currenciesOf(Part served, Part added) throws ImportException {
-        Currencies units = new Currencies();
-        Optional<String> conflict = units.conflictWith("the site", unitsOf(served, added))
-                .or(() -> units.conflictWith("the new rows", unitsOf(added, served)));
-        if (conflict.isPresent()) {
-            throw new ImportException(
-                    "%s. Convert the new rows or, to change or name the unit, %s".formatted(conflict.get(), WHOLE));
-        }
-        Map<String, String> currencies = new HashMap<>(served.currencies());
-        currencies.putAll(added.currencies());
-        return currencies;
-    }
-
-    /** A column that is empty, and names no unit, has the other part's. */
-    private Map<String, String> unitsOf(Part part, Part other) {
-        SegmentedTable table = directory.table(part.table());
-        Map<String, String> units = new HashMap<>(other.currencies());
-        units.keySet()
-                .removeIf(column ->
-                        table.statistics(table.schema().names().indexOf(column)).nonFinite() < table.rows());
-        units.putAll(part.currencies());
-        return units;
     }
 
     /**

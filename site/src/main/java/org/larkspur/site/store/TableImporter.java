@@ -18,14 +18,18 @@ import org.larkspur.site.store.Publication.Part;
 final class TableImporter {
     private final TableDirectory directory;
     private final VersionArchive archive;
-    private final Secret keySecret;
+    private final StoreSettings settings;
 
     private record Origin(DatasetName dataset, Path source, String schema, TableDraft draft) {}
 
-    TableImporter(TableDirectory directory, VersionArchive archive, Secret keySecret) {
+    TableImporter(TableDirectory directory, VersionArchive archive, StoreSettings settings) {
         this.directory = directory;
         this.archive = archive;
-        this.keySecret = keySecret;
+        this.settings = settings;
+    }
+
+    UnitsRule units() {
+        return new UnitsRule(settings, directory);
     }
 
     /** A dataset with a duplicate key is taken in, so that the site can start. An append checks the keys itself. */
@@ -55,7 +59,7 @@ final class TableImporter {
         for (Map.Entry<DatasetName, RowSource> dataset : datasets.entrySet()) {
             TableDraft draft = directory.newDraft();
             try {
-                TableId table = TableWriter.write(dataset.getValue(), draft, keySecret);
+                TableId table = TableWriter.write(dataset.getValue(), draft, settings.keyDigestSecret());
                 install(draft, table, SegmentList.EMPTY);
                 parts.add(new Part(dataset.getKey(), table, "", Map.of()));
                 if (hasDuplicateKey(parts.getLast())) {
@@ -74,7 +78,7 @@ final class TableImporter {
         if (file.isPresent()) {
             SchemaFile recorded = SchemaFile.read(archive.schema(part.schema()), SchemaFile.NONE);
             Origin origin = originOf(part.dataset(), file.get(), recorded);
-            TableId table = draft(List.of(origin)).getFirst().table();
+            TableId table = draft(List.of(origin), false).getFirst().table();
             if (table.equals(part.table())) {
                 install(origin.draft(), table, SegmentList.EMPTY);
             } else {
@@ -110,7 +114,8 @@ final class TableImporter {
     }
 
     private List<Part> read(List<Origin> origins, boolean forgetsAbsent) throws IOException {
-        List<ImportProcess.Written> tables = draft(origins);
+        units().requireStated();
+        List<ImportProcess.Written> tables = draft(origins, !settings.trial());
         List<Part> parts = new ArrayList<>();
         for (int i = 0; i < tables.size(); i++) {
             Origin origin = origins.get(i);
@@ -128,12 +133,12 @@ final class TableImporter {
         return parts;
     }
 
-    private List<ImportProcess.Written> draft(List<Origin> origins) throws IOException {
+    private List<ImportProcess.Written> draft(List<Origin> origins, boolean needsKinds) throws IOException {
         List<ImportProcess.Task> tasks = new ArrayList<>();
         for (Origin origin : origins) {
             tasks.add(new ImportProcess.Task(origin.source(), archive.schema(origin.schema()), origin.draft()));
         }
-        return ImportProcess.run(tasks, directory.draftFolder(), keySecret);
+        return ImportProcess.run(tasks, directory.draftFolder(), settings, needsKinds);
     }
 
     /** @param shared the table's segments that are in place already, and not in the draft */

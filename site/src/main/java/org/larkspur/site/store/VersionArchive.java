@@ -95,12 +95,8 @@ public final class VersionArchive {
             }
             SchemaFile kept = SchemaFile.read(schema(part.schema()), SchemaFile.NONE);
             Map<String, Set<String>> rare = kept.withoutRare(kept.rare()).rare();
-            text.append(Sha256.hex(new SchemaFile(
-                            kept.columns(),
-                            kept.skip(),
-                            rare,
-                            List.of(),
-                            kept.format().withoutRows())
+            text.append(Sha256.hex(new SchemaFile(kept.columns(), kept.skip(), rare, List.of())
+                    .withFormat(kept.format().withoutRows())
                     .json()));
         }
         return HexFormat.of().formatHex(siteSecret.derive(text.toString()), 0, 8);

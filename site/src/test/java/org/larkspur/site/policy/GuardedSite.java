@@ -65,6 +65,7 @@ final class GuardedSite implements AutoCloseable {
                         Duration.ZERO,
                         List.of(),
                         () -> true,
+                        "",
                         true),
                 export(rows));
         this.evaluator = new Evaluator(2, 1 << 26, root.resolve("spill"));

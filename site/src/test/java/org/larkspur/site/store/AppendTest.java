@@ -139,8 +139,8 @@ class AppendTest {
         Secret secret = disks.settings(Duration.ZERO).keyDigestSecret();
         VersionArchive archive = disks.archive();
         try (TableDirectory directory = new TableDirectory(disks.state(), secret)) {
-            TableRestorer restorer =
-                    new TableRestorer(directory, archive, new TableImporter(directory, archive, secret), secret);
+            TableRestorer restorer = new TableRestorer(
+                    directory, archive, new TableImporter(directory, archive, disks.settings(Duration.ZERO)), secret);
             Publication.Part part = archive.history().stream()
                     .filter(own -> restorer.listOf(own.table()).orElseThrow().rows() > 1000)
                     .findAny()
@@ -229,7 +229,8 @@ class AppendTest {
         try (SiteStore store = open(ticks)) {
             assertRefused(store, durations, "column 'delay' is in elapsed days at the new rows");
             store.publishAndReport(durations, DroppedRows.ALLOW);
-            assertRefused(store, ticks, "column 'delay' is in elapsed days at the site");
+            assertRefused(
+                    store, ticks, "'delay' is in no stated unit at the new rows, but in elapsed days at the site");
             Path days = csv("key,delay", 0, 100, "%d,1");
             Files.writeString(days.resolve("loans.format.json"), "{\"units\": {\"delay\": \"elapsed days\"}}");
             assertThat(store.append(days).summary()).contains("100 added");
@@ -248,7 +249,7 @@ class AppendTest {
             store.append(durations);
             assertThat(store.append(csv("key,delay", 300, 400, "%d,")).summary())
                     .contains("100 added");
-            assertRefused(store, csv("key,delay", 200, 300, "%d,5"), "is in elapsed days at the site");
+            assertRefused(store, csv("key,delay", 200, 300, "%d,5"), "but in elapsed days at the site");
         }
     }
 
@@ -317,7 +318,9 @@ class AppendTest {
             assertRefused(store, withLevels(boats, "own", "rent", "boat"), "'home' has other levels");
             assertRefused(store, csv("key,home,debt", 100, 200, "%d,rent,£5"), "column 'debt' is in");
 
-            store.append(csv("key,home,debt", 100, 200, "%d,rent,5"));
+            assertRefused(store, csv("key,home,debt", 100, 200, "%d,rent,5"), "'debt' is in no stated unit");
+
+            store.append(csv("key,home,debt", 100, 200, "%d,rent,5 EUR"));
             Table loans = store.current().tables().get(Disks.LOANS);
             assertThat(loans.block(0).toArray(ValueLayout.JAVA_DOUBLE))
                     .startsWith(1, 5)

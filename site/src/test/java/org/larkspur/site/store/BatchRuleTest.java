@@ -91,6 +91,7 @@ class BatchRuleTest {
                 Duration.ZERO,
                 List.of(),
                 () -> needsApprovals,
+                "",
                 true);
         return SiteStore.open(settings, Map.of(Disks.LOANS, table("x", 20, 0, 300)));
     }

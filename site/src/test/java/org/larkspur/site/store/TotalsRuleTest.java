@@ -119,6 +119,7 @@ class TotalsRuleTest {
                         usual.grace(),
                         List.of(disks.root().resolve("log")),
                         usual.needsApprovals(),
+                        "EUR",
                         trial),
                 first);
     }

@@ -165,6 +165,7 @@ class VersionRuleTest {
                 Duration.ZERO,
                 List.of(),
                 () -> true,
+                "",
                 true);
     }
 

@@ -1,0 +1,64 @@
+package org.larkspur.site.store;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import org.larkspur.algebra.catalog.Currencies;
+import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.ingest.CurrencyNames;
+import org.larkspur.ingest.ImportException;
+import org.larkspur.site.store.Publication.Part;
+
+/** A site that is no trial publishes only once it has stated its currency. Each version keeps the one that it was published in. */
+record UnitsRule(StoreSettings settings, TableDirectory directory) {
+    void requireStated() throws ImportException {
+        if (!settings.trial() && settings.currency().isEmpty()) {
+            throw new ImportException(
+                    "the site has not stated the currency of its amounts. Add it to the site's configuration, as in \"currency\": \"EUR\", and start the site again");
+        }
+    }
+
+    /** A part that was published without a currency is in the one that the site states now. */
+    Map<String, String> of(Part part) {
+        return part.currencies().containsKey(Currencies.OTHER_COLUMNS)
+                ? part.currencies()
+                : CurrencyNames.atSite(part.currencies(), Set.of(), settings.currency());
+    }
+
+    /**
+     * The units of the served rows and the added ones together.
+     *
+     * @param otherwise what the owner can do in place of an append
+     * @throws ImportException if a column would be in two
+     */
+    Map<String, String> afterAppend(Part served, Part added, String otherwise) throws ImportException {
+        Map<String, String> units = filledFrom(served, added);
+        SortedMap<Integer, String> conflicts = Currencies.conflicts(
+                directory.table(served.table()).schema(),
+                List.of(new Currencies("the site", filledFrom(added, served)), new Currencies("the new rows", units)));
+        if (!conflicts.isEmpty()) {
+            throw new ImportException(
+                    "%s. Convert the new rows and name their unit under \"units\" in %s.format.json or, to change the dataset's unit, %s"
+                            .formatted(conflicts.firstEntry().getValue(), served.dataset(), otherwise));
+        }
+        return units;
+    }
+
+    /** A column that is empty, and names no unit, has the other part's. */
+    private Map<String, String> filledFrom(Part other, Part part) {
+        SegmentedTable table = directory.table(part.table());
+        Schema schema = table.schema();
+        Map<String, String> theirs = of(other);
+        Map<String, String> units = new HashMap<>(of(part));
+        for (int at = 0; at < schema.size(); at++) {
+            String column = schema.columns().get(at).name();
+            String unit = theirs.getOrDefault(column, Currencies.NO_AMOUNT);
+            if (!unit.equals(Currencies.NO_AMOUNT) && table.statistics(at).nonFinite() == table.rows()) {
+                units.merge(column, unit, (own, _) -> own.equals(Currencies.NO_AMOUNT) ? unit : own);
+            }
+        }
+        return units;
+    }
+}
