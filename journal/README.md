@@ -987,3 +987,7 @@ One entry for each bug, under its id.
 
 ## Declarations in place of guesses, memory at safe sites, and joins
 
+- [5200](5200-K2-a-site-states-its-currency.md) K2: A site states its currency
+- [5201](5201-K16-a-kind-that-only-the-owner-knows.md) K16: A kind that only the owner knows
+- [5202](5202-C23-ticks-and-16-bits.md) C23: Ticks and 16-bit numbers in an exported query
+- [5203](5203-what-a-parquet-file-records.md) V1, V3, V4: What a Parquet file records, and DuckDB passes over
