@@ -31,6 +31,12 @@ def state_currency(cluster, site, currency):
     eventually(lambda: cluster.is_ready(site), 120, f"{site} to serve")
 
 
+def refusal_of_age(client):
+    with pytest.raises(larkspur.LarkspurError) as refusal:
+        client.describe("loans", ["age"])
+    return str(refusal.value)
+
+
 def test_only_amounts_are_refused_once_the_schema_lists_the_others(tmp_path):
     books = {"north": book(1), "south": book(2)}
     pooled = pd.concat(books.values())
@@ -39,8 +45,7 @@ def test_only_amounts_are_refused_once_the_schema_lists_the_others(tmp_path):
         Ridge(client=client).fit("loans", "margin", ["amount"])
         state_currency(cluster, "north", "EUR")
         state_currency(cluster, "south", "SEK")
-        with pytest.raises(larkspur.LarkspurError, match="'age' is in SEK at south, but in EUR at north"):
-            Ridge(client=client).fit("loans", "margin", ["age"])
+        eventually(lambda: "'age' is in SEK at south, but in EUR at north" in refusal_of_age(client), 120, "both announcements")
 
         for site, loans in books.items():
             schema = write(tmp_path / site, loans, LEVELS) / "loans.schema.json"

@@ -54,9 +54,9 @@ public record Currencies(String holder, Map<String, String> units) {
     }
 
     public static String remedy(String dataset) {
-        return ("If it is no amount of money, its owners must list it under \"not_amounts\" in %1$s.schema.json. Otherwise they must"
-                        + " convert it to one unit, and name that in %1$s.format.json, as in {\"units\": {\"amount\": \"EUR\"}}."
-                        + " A site states the currency of all its other amounts as \"currency\" in its configuration.")
+        return ("Its owners must have it in one unit, and name that: for a whole site as \"currency\" in its configuration, or"
+                        + " in %1$s.format.json, as in {\"units\": {\"amount\": \"EUR\"}}. If their currencies differ but"
+                        + " it is no amount of money, each must list it under \"not_amounts\" in %1$s.schema.json.")
                 .formatted(dataset);
     }
 
