@@ -3,8 +3,8 @@ package org.larkspur.algebra.catalog;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -25,8 +25,8 @@ public record Currencies(String holder, Map<String, String> units) {
     public static final String DURATION = "elapsed days";
 
     /** By position, the columns whose holders differ, each with words that name two of them. */
-    public static SortedMap<Integer, String> conflicts(Schema schema, List<Currencies> holders) {
-        SortedMap<Integer, String> conflicts = new TreeMap<>();
+    public static NavigableMap<Integer, String> conflicts(Schema schema, List<Currencies> holders) {
+        NavigableMap<Integer, String> conflicts = new TreeMap<>();
         if (holders.stream().allMatch(other -> other.units.equals(holders.getFirst().units))) {
             return conflicts;
         }

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -128,7 +129,7 @@ final class PooledData {
 
     /** A pooled matrix does not tell which of its columns a script uses, so all must agree. */
     private static void requireSameUnits(FederationMap map) {
-        SortedMap<Integer, String> conflicts = Currencies.conflicts(map.schema(), Currencies.of(map.holdings()));
+        NavigableMap<Integer, String> conflicts = Currencies.conflicts(map.schema(), Currencies.of(map.holdings()));
         if (!conflicts.isEmpty()) {
             throw new LarkspurException(
                     ErrorCode.SCRIPT_ERROR,

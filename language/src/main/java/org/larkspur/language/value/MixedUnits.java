@@ -3,7 +3,6 @@ package org.larkspur.language.value;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.catalog.Currencies;
@@ -14,10 +13,10 @@ import org.larkspur.algebra.rows.ColumnsRead;
 
 /** The columns that a run's sites hold in different units, such as euros and crowns. No aggregate may depend on one. */
 final class MixedUnits {
-    private final Map<DatasetName, SortedMap<Integer, String>> conflicts = new TreeMap<>();
+    private final Map<DatasetName, Map<Integer, String>> conflicts = new TreeMap<>();
 
     void note(FederationMap dataset) {
-        SortedMap<Integer, String> found = Currencies.conflicts(dataset.schema(), Currencies.of(dataset.holdings()));
+        Map<Integer, String> found = Currencies.conflicts(dataset.schema(), Currencies.of(dataset.holdings()));
         if (!found.isEmpty()) {
             conflicts.put(dataset.dataset(), found);
         }

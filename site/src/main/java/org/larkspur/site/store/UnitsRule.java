@@ -3,8 +3,8 @@ package org.larkspur.site.store;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.ingest.CurrencyNames;
@@ -35,7 +35,7 @@ record UnitsRule(StoreSettings settings, TableDirectory directory) {
      */
     Map<String, String> afterAppend(Part served, Part added, String otherwise) throws ImportException {
         Map<String, String> units = filledFrom(served, added);
-        SortedMap<Integer, String> conflicts = Currencies.conflicts(
+        NavigableMap<Integer, String> conflicts = Currencies.conflicts(
                 directory.table(served.table()).schema(),
                 List.of(new Currencies("the site", filledFrom(added, served)), new Currencies("the new rows", units)));
         if (!conflicts.isEmpty()) {
