@@ -21,6 +21,7 @@ final class DecodedRows implements RowSource {
     private final Map<String, Set<String>> rareValues;
     private final Set<String> notAmounts;
     private final boolean hasKinds;
+    private final Set<String> earlierColumns;
     private final List<ControlTotal> totals;
 
     /** By column, the spellings of the rare values that no cell has had yet. Decoders on any thread strike them off. */
@@ -36,6 +37,7 @@ final class DecodedRows implements RowSource {
         this.schema = agreed.fit(reader.columns(), reader.partitions());
         this.skip = agreed.skip();
         this.notAmounts = agreed.notAmountsAmong(schema.names());
+        this.earlierColumns = Set.copyOf(agreed.usualOrder());
         this.rareAsListed = agreed.rare();
         this.hasKinds = !agreed.columns().isEmpty();
         this.rareValues = ColumnNames.byColumn(
@@ -72,6 +74,13 @@ final class DecodedRows implements RowSource {
         return reader.isSeparatedByCommas()
                 && reader.format().decimal() == null
                 && Character.valueOf(',').equals(survey().format().decimal());
+    }
+
+    @Override
+    public void requireKinds() throws IOException {
+        if (!hasKinds) {
+            PossibleDates.requireNone(reader, columns().stream().filter(name -> !earlierColumns.contains(name)).toList());
+        }
     }
 
     @Override

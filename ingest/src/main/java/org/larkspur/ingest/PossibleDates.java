@@ -55,19 +55,9 @@ public final class PossibleDates {
         return open;
     }
 
-    /** @throws ImportException if the source has such a column, whose kind neither its schema nor an earlier version has settled */
-    public static void requireStated(Path source, SchemaFile agreed) throws IOException {
-        if (!agreed.columns().isEmpty()) {
-            return;
-        }
-        FormatReader reader = FormatReader.open(source, agreed.format(), agreed.expectedNames());
-        Set<String> settled = new HashSet<>(agreed.usualOrder());
-        settled.addAll(agreed.skip());
-        List<String> open = among(
-                reader,
-                reader.columns().stream()
-                        .filter(name -> !settled.contains(name))
-                        .toList());
+    /** @throws ImportException if one of these columns is such a one */
+    static void requireNone(FormatReader reader, List<String> columns) throws IOException {
+        List<String> open = among(reader, columns);
         if (!open.isEmpty()) {
             throw new ImportException(
                     "column '%s' needs a stated kind. %s: see 'larkspur schema'".formatted(open.getFirst(), ADVICE));

@@ -47,6 +47,9 @@ public interface RowSource {
         return Map.of();
     }
 
+    /** @throws ImportException if it has {@link PossibleDates} whose kind neither a schema nor an earlier version has settled */
+    default void requireKinds() throws IOException {}
+
     void sendTo(Sink sink) throws IOException;
 
     interface Sink {

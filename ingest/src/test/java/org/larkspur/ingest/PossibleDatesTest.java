@@ -47,9 +47,9 @@ class PossibleDatesTest {
             })
     void withoutASchemaItsKindIsAskedForOnce(String cells) throws Exception {
         Path file = book(cells);
-        assertThatThrownBy(() -> PossibleDates.requireStated(file, SchemaFile.NONE))
+        assertThatThrownBy(() -> SourceFiles.open(file, SchemaFile.NONE).requireKinds())
                 .hasMessageContaining("column 'x' needs a stated kind");
-        assertThatCode(() -> PossibleDates.requireStated(file, SchemaFile.NONE.keepingOrder(List.of("x", "term"))))
+        assertThatCode(() -> SourceFiles.open(file, SchemaFile.NONE.keepingOrder(List.of("x", "term"))).requireKinds())
                 .doesNotThrowAnyException();
     }
 
@@ -67,7 +67,7 @@ class PossibleDatesTest {
         assertThat(PossibleDates.leaveOpen(
                         file, SchemaDraft.of(List.of(file), 50).get(file)))
                 .isEmpty();
-        assertThatCode(() -> PossibleDates.requireStated(file, SchemaFile.NONE)).doesNotThrowAnyException();
+        assertThatCode(() -> SourceFiles.open(file, SchemaFile.NONE).requireKinds()).doesNotThrowAnyException();
     }
 
     private Path book(String cells) throws Exception {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.larkspur.ingest.ImportException;
-import org.larkspur.ingest.PossibleDates;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.ingest.SchemaFile;
 import org.larkspur.ingest.SourceFiles;
@@ -36,7 +35,7 @@ public final class ImportProcess {
             Map<String, Set<String>> absentRareValues) {}
 
     /**
-     * @param needsKinds whether {@link PossibleDates} are refused
+     * @param needsKinds whether numbers that could be dates are refused, unless their kind is stated
      * @return each task's table, in order
      */
     static List<Written> run(List<Task> tasks, Path scratch, StoreSettings site, boolean needsKinds)
@@ -86,7 +85,7 @@ public final class ImportProcess {
                 SchemaFile schema = SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE);
                 RowSource source = SourceFiles.open(Path.of(arguments[i]), schema);
                 if (Boolean.parseBoolean(arguments[2])) {
-                    PossibleDates.requireStated(Path.of(arguments[i]), schema);
+                    source.requireKinds();
                 }
                 TableId table = TableWriter.write(source, new TableDraft(Path.of(arguments[i + 2])), keySecret);
                 reports.println(WRITTEN
