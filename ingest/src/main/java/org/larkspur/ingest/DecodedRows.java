@@ -79,7 +79,11 @@ final class DecodedRows implements RowSource {
     @Override
     public void requireKinds() throws IOException {
         if (!hasKinds) {
-            PossibleDates.requireNone(reader, columns().stream().filter(name -> !earlierColumns.contains(name)).toList());
+            PossibleDates.requireNone(
+                    reader,
+                    columns().stream()
+                            .filter(name -> !earlierColumns.contains(name))
+                            .toList());
         }
     }
 

@@ -49,7 +49,8 @@ class PossibleDatesTest {
         Path file = book(cells);
         assertThatThrownBy(() -> SourceFiles.open(file, SchemaFile.NONE).requireKinds())
                 .hasMessageContaining("column 'x' needs a stated kind");
-        assertThatCode(() -> SourceFiles.open(file, SchemaFile.NONE.keepingOrder(List.of("x", "term"))).requireKinds())
+        assertThatCode(() -> SourceFiles.open(file, SchemaFile.NONE.keepingOrder(List.of("x", "term")))
+                        .requireKinds())
                 .doesNotThrowAnyException();
     }
 
@@ -67,7 +68,8 @@ class PossibleDatesTest {
         assertThat(PossibleDates.leaveOpen(
                         file, SchemaDraft.of(List.of(file), 50).get(file)))
                 .isEmpty();
-        assertThatCode(() -> SourceFiles.open(file, SchemaFile.NONE).requireKinds()).doesNotThrowAnyException();
+        assertThatCode(() -> SourceFiles.open(file, SchemaFile.NONE).requireKinds())
+                .doesNotThrowAnyException();
     }
 
     private Path book(String cells) throws Exception {

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -46,10 +47,15 @@ final class PeerRpc implements RaftServerRpc {
         byte[] run() throws IOException, InterruptedException;
     }
 
+    interface Doubts {
+        Optional<Backup.Doubt> get() throws IOException;
+    }
+
     private final RaftServer server;
     private final Map<String, PeerClient> clients;
     private final Map<String, PeerHighWaterMark> peerMarks;
     private final RecoveryGuard recoveryGuard;
+    private final OwnId id;
     private final LedgerMachine machine;
     private final SnapshotReceiver snapshots;
     private final Scrubber scrubber;
@@ -63,7 +69,7 @@ final class PeerRpc implements RaftServerRpc {
     private final BooleanSupplier silent;
     private volatile LongPredicate isReplacedBy = _ -> true;
     private volatile long resistedTerm;
-    private volatile BooleanSupplier isRefused = () -> false;
+    private volatile Doubts doubts = () -> Optional.of(Backup.Doubt.SITES_UNHEARD);
 
     /** @param silent while it holds, every call to a peer fails, as if the links were cut */
     PeerRpc(
@@ -71,6 +77,7 @@ final class PeerRpc implements RaftServerRpc {
             Map<String, PeerClient> clients,
             Map<String, PeerHighWaterMark> peerMarks,
             RecoveryGuard recoveryGuard,
+            OwnId id,
             LedgerMachine machine,
             Scrubber scrubber,
             JobImports imports,
@@ -86,6 +93,7 @@ final class PeerRpc implements RaftServerRpc {
         this.clients = clients;
         this.peerMarks = peerMarks;
         this.recoveryGuard = recoveryGuard;
+        this.id = id;
         this.machine = machine;
         snapshots = new SnapshotReceiver(server, machine);
     }
@@ -95,8 +103,8 @@ final class PeerRpc implements RaftServerRpc {
         isReplacedBy = replaces;
     }
 
-    void warnBackupsWhile(BooleanSupplier refusedBySites) {
-        isRefused = refusedBySites;
+    void warnBackupsBy(Doubts own) {
+        doubts = own;
     }
 
     Scrubber scrubber() {
@@ -157,7 +165,8 @@ final class PeerRpc implements RaftServerRpc {
                 clientOf(request.getServerRequest()).call(PeerCall.KEEP_ALIVE, request.toByteArray()));
     }
 
-    byte[] respond(PeerCall call, byte[] request) throws IOException, InterruptedException {
+    byte[] respond(PeerCall call, List<LedgerId> callers, byte[] request) throws IOException, InterruptedException {
+        id.admit(call, callers);
         byte[] reply = switch (call) {
             case VOTE ->
                 inTurn(() -> vote(RequestVoteRequestProto.parseFrom(request)).toByteArray());
@@ -207,9 +216,11 @@ final class PeerRpc implements RaftServerRpc {
     }
 
     private PeerReport reportFor(String asker) throws IOException {
-        return recoveryGuard.report(Optional.ofNullable(peerMarks.get(asker))
-                .map(PeerHighWaterMark::revision)
-                .orElse(0L));
+        return recoveryGuard.report(
+                Optional.ofNullable(peerMarks.get(asker))
+                        .map(PeerHighWaterMark::revision)
+                        .orElse(0L),
+                id::all);
     }
 
     private byte[] send(RaftRpcRequestProto envelope, PeerCall call, byte[] request) throws IOException {
@@ -294,13 +305,14 @@ final class PeerRpc implements RaftServerRpc {
         }
     }
 
-    private byte[] promised() {
-        if (isRefused.getAsBoolean()) {
-            return new byte[Backup.BYTES_OF_A_REFUSAL];
+    private byte[] promised() throws IOException {
+        Optional<Backup.Doubt> doubt = doubts.get();
+        Optional<Position> promised = recoveryGuard.promised();
+        if (doubt.filter(why -> why == Backup.Doubt.REFUSED || promised.isPresent())
+                .isPresent()) {
+            return new byte[] {(byte) doubt.get().ordinal()};
         }
-        return recoveryGuard
-                .promised()
-                .map(position ->
+        return promised.map(position ->
                         position.writeTo(ByteBuffer.allocate(Position.BYTES)).array())
                 .orElse(new byte[0]);
     }
