@@ -990,6 +990,10 @@ One entry for each bug, under its id.
 - [5100](5100-L16-I4-the-owner-states-the-rows.md) L16, I4: The owner states the rows
 - [5101](5101-I40-I7-an-append-needs-a-stored-key.md) I40, I7: An append needs a key, and a key is a stored column
 - [5102](5102-V2-manifests-are-read.md) V2: Manifests are read
+- [5200](5200-K2-a-site-states-its-currency.md) K2: A site states its currency
+- [5201](5201-K16-a-kind-that-only-the-owner-knows.md) K16: A kind that only the owner knows
+- [5202](5202-C23-ticks-and-16-bits.md) C23: Ticks and 16-bit numbers in an exported query
+- [5203](5203-what-a-parquet-file-records.md) V1, V3, V4: What a Parquet file records, and DuckDB passes over
 - [5000](5000-a-second-reading-of-K11-R7-R10.md) A second reading of K11, R7 and R10
 - [5001](5001-carry-the-product-with-the-residual.md) Carry the product with a carried residual
 - [5002](5002-a-mean-is-good-to-a-few-places.md) A compensated mean is good to a few last places
