@@ -313,7 +313,8 @@ class LinearModel(Estimator):
         printed = dict(line.partition(": ")[::2] for line in self.result_.printed)
         self.n_iter_ = int(printed.get(f"iterations{fold}", 1))
         claimed = self.result_.estimated_error
-        claimed["coefficients"] = max(claimed["coefficients"], float(printed.get(f"error left{fold}", 0)))
+        for output in ("coefficients", "slopes"):
+            claimed[output] = max(claimed[output], float(printed.get(f"error left{fold}", 0)))
 
     def _slopes(self, factor: float = 1.0) -> list[tuple[Encoder, Matrix]]:
         """What one unit of each of an encoder's features adds to the score, times the factor."""

@@ -1,7 +1,5 @@
 """Fits that are easy to get wrong: under weights, along a dependence, without a Hessian, or with scores far in a tail."""
 
-from contextlib import suppress
-
 import larkspur
 import numpy as np
 import pandas as pd
@@ -13,7 +11,6 @@ from scipy.special import expit, log_ndtr
 from scipy.stats import norm
 
 from ...harness.cluster import running_cluster
-from ..known.marks import known_issue
 from .ranking import assert_ranks
 
 ROWS = 8000
@@ -195,21 +192,6 @@ def test_a_total_of_millions_that_is_off_by_a_cent_is_not_taken_for_exact(client
     assert total == pytest.approx(sum(parts), rel=1e-6, abs=0)
     with pytest.raises(errors.NumericallyUnstable):
         kind(client=client).fit("loans", "y", ["reported", "assets", "stock"])
-
-
-def assert_is_not_taken_for_exact(client, gross):
-    with suppress(errors.NumericallyUnstable):
-        total, *parts = Ridge(client=client).fit("loans", "t", [gross, "net", "interest"]).coef_
-        assert total != pytest.approx(sum(parts), rel=1e-6, abs=0), "these are the shares of an exact total"
-
-
-def test_nor_is_one_that_is_off_in_its_tenth_digit(client):
-    assert_is_not_taken_for_exact(client, "gross + y / 1e7")
-
-
-@known_issue("K19: a dependence that holds to eleven digits is taken for exact", symptom="the shares of an exact total")
-def test_nor_is_one_that_is_off_in_its_twelfth(client):
-    assert_is_not_taken_for_exact(client, "gross + y / 1e9")
 
 
 def test_shares_that_were_saved_with_ten_decimals_do_not_quite_add_up(client):

@@ -1,0 +1,138 @@
+"""Slopes of columns that depend on each other, exactly or nearly, or beside a large intercept. The sites admit only the library."""
+
+from contextlib import suppress
+from fractions import Fraction
+
+import larkspur
+import numpy as np
+import pandas as pd
+import pytest
+from larkspur import LogisticRegression, Ridge, errors
+from numpy.linalg import norm
+from scipy.special import expit
+
+from .books import LIBRARY, cluster_of
+
+ROWS = 4000
+OFFSETS = range(7, 12)
+ITEMS = [f"item{number}" for number in range(12)]
+BOTH_METHODS = pytest.mark.parametrize("weight", [None, "one"], ids=["from X'X", "by Newton's method"])
+
+
+def _loans() -> pd.DataFrame:
+    random, row = np.random.default_rng(5500), np.arange(ROWS)
+    x, z, noise = random.normal(size=(3, ROWS))
+    net, interest = np.round(2000 * (5 + x)), random.uniform(10, 900, ROWS).round(2)
+    gross, y = (net + interest).round(2), 1 * (noise < x)
+    loans = pd.DataFrame({"x": x, "z": z, "y": y, "t": x + noise, "net": net, "interest": interest, "gross": gross})
+    loans[ITEMS] = random.gamma(2, 300, (ROWS, len(ITEMS))).round(2)
+    loans[["assets", "stock"]] = (7e7 * np.exp(random.normal(size=(ROWS, 2)) / 2)).round(2)
+    loans[["low", "middle", "high"]] = np.eye(3)[random.choice(3, ROWS, p=[0.2, 0.3, 0.5])]
+    return loans.assign(
+        **{f"off{digits}": gross + y / 10**digits for digits in OFFSETS},
+        term=random.choice(["long", "short"], ROWS),
+        one=1,
+        twice=2 * net,
+        monthly=gross / 12,
+        micros=interest * 1e6,
+        dollars=gross * 1.0873,
+        shifted=interest * 1.8 + 32.5,
+        spent=loans[ITEMS].sum(axis=1),
+        wealth=(loans.assets + loans.stock + loans.low).round(2),
+        near=x + z / 3e4,
+        large=loans.t + 1e6,
+        tenth=0.1,
+        odd=row % 2 / 10,
+        pairs=row // 2 % 2 / 10,
+    )
+
+
+LOANS = _loans()
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    books = {"north": LOANS[: ROWS // 2], "south": LOANS[ROWS // 2 :]}
+    with cluster_of(tmp_path_factory.mktemp("slopes"), books, LIBRARY) as cluster:
+        yield larkspur.connect(cluster.folder)
+
+
+def exact_slopes(columns, label, alpha):
+    """A ridge's, in fractions, from the stored doubles."""
+    rows = np.vectorize(Fraction, otypes=[object])(LOANS[[*columns, "one", label]].to_numpy(dtype=float))
+    system = rows[:, :-1].T @ rows
+    for i in range(len(columns)):
+        system[i, i] += Fraction(alpha)
+    for i in range(len(system)):
+        pivot = system[i] / system[i, i]
+        system -= np.outer(system[:, i], pivot)
+        system[i] = pivot
+    return system[:-1, -1].astype(float)
+
+
+def assert_ridge_is_exact(client, columns, label, alpha=1, tolerance=1e-9, weight=None):
+    model = Ridge(alpha, tolerance=tolerance, client=client).fit("loans", label, columns, sample_weight=weight)
+    wanted = exact_slopes(columns, label, alpha)
+    error = norm(model.coef_ - wanted) / norm(wanted)
+    assert error <= tolerance
+    assert error <= model.result_.estimated_error["slopes"] <= tolerance
+
+
+@pytest.mark.parametrize("digits", OFFSETS)
+def test_a_total_that_is_a_little_off_is_solved_as_it_stands_or_refused(client, digits):
+    columns = [f"off{digits}", "net", "interest"]
+    with suppress(errors.NumericallyUnstable):
+        assert_ridge_is_exact(client, columns, "t")
+    assert_ridge_is_exact(client, columns, "t", tolerance=1e-4)
+
+
+@BOTH_METHODS
+def test_a_large_intercept_does_not_hide_the_error_of_the_slopes(client, weight):
+    with suppress(errors.NumericallyUnstable):
+        assert_ridge_is_exact(client, ["x", "near"], "large", alpha=0, weight=weight)
+    assert_ridge_is_exact(client, ["x", "z"], "large", weight=weight)
+
+
+@BOTH_METHODS
+@pytest.mark.parametrize("label", ["tenth", "odd"], ids=["constant", "unrelated"])
+def test_slopes_that_are_zero_are_not_refused_as_rounding(client, label, weight):
+    model = Ridge(client=client).fit("loans", label, ["pairs"], sample_weight=weight)
+    assert model.coef_ == [0] and model.intercept_ == pytest.approx(LOANS[label].mean(), rel=1e-12)
+
+
+@BOTH_METHODS
+def test_slopes_that_a_penalty_makes_tiny_are_not_taken_for_zero(client, weight):
+    assert_ridge_is_exact(client, ["x", "z"], "t", alpha=1e19, weight=weight)
+
+
+RELATIONS = {
+    "twice": {"net": 2},
+    "monthly": {"gross": 1 / 12},
+    "micros": {"interest": 1e6},
+    "dollars": {"gross": 1.0873},
+    "shifted": {"interest": 1.8},
+    "low": {"middle": -1, "high": -1},
+    "gross": {"net": 1, "interest": 1},
+    "spent": dict.fromkeys(ITEMS, 1),
+    "wealth": {"assets": 1, "stock": 1, "low": 1},
+}
+"""Each column follows from those multiples of others, and a constant."""
+
+
+@pytest.mark.parametrize("kind", [Ridge, LogisticRegression])
+@pytest.mark.parametrize("column", RELATIONS)
+def test_columns_that_depend_exactly_share_their_slopes(client, kind, column):
+    others = [*RELATIONS[column], "z"]
+    model = kind(client=client).fit("loans", "y", [column, *others])
+
+    # The reference leaves the column out, and gives the others the penalty of the shortest slopes with the same scores.
+    multiples = np.array([*RELATIONS[column].values(), 0])
+    spread = np.vstack([multiples, np.eye(len(others))])
+    shortest = np.linalg.pinv(spread.T)
+    design, penalty = LOANS[[*others, "one"]].to_numpy(dtype=float), np.pad(shortest.T @ shortest, (0, 1))
+    w = np.zeros(len(penalty))
+    for _ in range(12):
+        mean = design @ w if kind is Ridge else expit(design @ w)
+        curvature = LOANS.one.to_numpy() if kind is Ridge else mean * (1 - mean)
+        w += np.linalg.solve(design.T * curvature @ design + penalty, design.T @ (LOANS.y - mean) - penalty @ w)
+    assert norm(model.coef_ - shortest @ w[:-1]) < 1e-9 * norm(model.coef_)
