@@ -99,7 +99,8 @@ class Call:
 
     def findings(self, result: Result) -> list[tuple[Variable, str, str]]:
         """The warnings that a procedure printed, in the order of the columns."""
-        found = [match for line in dict.fromkeys(result.printed) if (match := FINDING.fullmatch(line))]
+        lines = dict.fromkeys(line.removeprefix("? ") for line in result.printed)
+        found = [match for line in lines if (match := FINDING.fullmatch(line))]
         return [(one, match[2], match[3]) for name, one in self._subjects.items() for match in found if match[1] == name]
 
 

@@ -311,10 +311,10 @@ class LinearModel(Estimator):
         self.intercept_, self.intercept_stderr_ = float(estimates[-1]), float(standard_errors[-1])
         # Other rounding changes these two without changing the fit, so they are printed and are not outputs.
         printed = dict(line.partition(": ")[::2] for line in self.result_.printed)
-        self.n_iter_ = int(printed.get(f"iterations{fold}", 1))
+        self.n_iter_ = int(_own_value(printed.get(f"iterations{fold}", "1")))
         claimed = self.result_.estimated_error
         for output in ("coefficients", "slopes"):
-            claimed[output] = max(claimed[output], float(printed.get(f"error left{fold}", 0)))
+            claimed[output] = max(claimed[output], _own_value(printed.get(f"error left{fold}", "0")))
 
     def _slopes(self, factor: float = 1.0) -> list[tuple[Encoder, Matrix]]:
         """What one unit of each of an encoder's features adds to the score, times the factor."""
@@ -366,3 +366,8 @@ class LinearModel(Estimator):
     def _require_classes(self, method: str) -> None:
         if not self._has_classes:
             raise ValueError(f"{method} needs a model of a label with two classes, which {self!r} is not")
+
+
+def _own_value(printed: str) -> float:
+    """Of a printed number, which is in the form `?(7+-4)` where other rounding changes it."""
+    return float(printed.removeprefix("?(").partition("+-")[0])

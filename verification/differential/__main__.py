@@ -30,6 +30,7 @@ def parsed_arguments() -> argparse.Namespace:
     parser.add_argument("--shard", default="0/1", metavar="I/N", help="run only part I of N, counted from 0")
     parser.add_argument("--checkout", type=Path, default=ROOT, help="whose engine is tested")
     parser.add_argument("--force", action="append", default=[], metavar="CHOICE=VALUE", help="as in a submission")
+    parser.add_argument("--digits", action="store_true", help="the scripts print their results, and each digit is judged")
     parser.add_argument("--at-once", type=int, default=8, help="jobs")
     # Gains a shorter script for each finding. Off because each one takes many more jobs. Turn it on once a seed has
     # failed. The gain was not measured, and no journal entry covers it.
@@ -65,7 +66,7 @@ def main() -> int:
     arguments = parsed_arguments()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that the cluster is taken down
     force = dict(each.split("=") for each in arguments.force)
-    engine = Engine(arguments.checkout.resolve(), force, arguments.at_once, arguments.findings)
+    engine = Engine(arguments.checkout.resolve(), force, arguments.at_once, arguments.findings, arguments.digits)
     shard, shards = map(int, arguments.shard.split("/"))
     seeds = range(*(arguments.first + arguments.count * part // shards for part in (shard, shard + 1)))
     if arguments.print:

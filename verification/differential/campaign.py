@@ -17,7 +17,7 @@ from random import Random
 from ..harness.api import Api, Outcome
 from ..harness.cluster import ANY_SCRIPT, Cluster
 from ..harness.command import ROOT, CommandFailed
-from . import books
+from . import books, printing
 from .descents import random_descent, random_textbook_descent
 from .feedback import random_feedback
 from .joins import random_join
@@ -60,6 +60,7 @@ class Engine:
     force: dict[str, str] = field(default_factory=dict)
     at_once: int = 8
     findings: Path = FINDINGS_FOLDER
+    prints: bool = False
 
     @contextmanager
     def serving(self, datasets: set[str]) -> Iterator["Session"]:
@@ -101,10 +102,13 @@ class Session:
         if self.folder not in _connections:
             _connections[self.folder] = Cluster(self.folder).analyst(multiprocessing.current_process().pid)
         force = dict(re.findall(r"^# force (\w+)=(\w+)", script, re.MULTILINE)) | self.force
-        outcome = _connections[self.folder].run(script, {}, timeout=JOB_SECONDS, force=force)
+        prints = printing.MARK in script
+        sent = printing.printing(script) if prints else script
+        outcome = _connections[self.folder].run(sent, {}, timeout=JOB_SECONDS, force=force)
         route = self._route(outcome)
-        judged = judge_proven if route == AHEAD else judge
-        return replace(judged(reference or Reference(script), outcome), route=route)
+        judged = printing.judge_printed if prints else judge_proven if route == AHEAD else judge
+        verdict = judged(reference or Reference(script), outcome)
+        return replace(verdict, route=", ".join(filter(None, [route, verdict.route])))
 
     def _route(self, outcome: Outcome) -> str:
         if outcome.completed and outcome.stats.get("predicted_iterations"):
@@ -126,7 +130,7 @@ class Session:
         return Trial(name, script, verdict, file)
 
     def shrunk(self, script: str, verdict: Verdict) -> str:
-        plan = "".join(re.findall(r"^# force .*\n", script, re.MULTILINE))
+        plan = "".join(re.findall(rf"^# force .*\n|^{printing.MARK}", script, re.MULTILINE))
 
         def still_fails(candidate: str) -> bool:
             reference = Reference(candidate)
@@ -172,7 +176,7 @@ def trials(engine: Engine, family: str, seeds: range, shrinks=0) -> Iterator[Tri
                 engine.at_once, signal.signal, (signal.SIGTERM, signal.SIG_DFL)
             ) as pool:
                 found, shrinking = Counter(), []
-                for trial in pool.imap_unordered(_try, [(session, family, seed) for seed in part]):
+                for trial in pool.imap_unordered(_try, [(session, family, seed, engine.prints) for seed in part]):
                     found[trial.verdict.kind] += 1
                     if trial.verdict.kind in FINDINGS and found[trial.verdict.kind] <= shrinks:
                         shrinking.append((session, trial))
@@ -181,9 +185,9 @@ def trials(engine: Engine, family: str, seeds: range, shrinks=0) -> Iterator[Tri
                 yield from pool.imap_unordered(_shrink, shrinking)
 
 
-def _try(task: tuple[Session, str, int]) -> Trial:
-    session, family, seed = task
-    script = script_of(family, seed)
+def _try(task: tuple[Session, str, int, bool]) -> Trial:
+    session, family, seed, prints = task
+    script = printing.MARK * prints + script_of(family, seed)
     return session.trial(f"{family}-{seed}", script, session.verdict(script))
 
 

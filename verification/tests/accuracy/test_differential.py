@@ -22,9 +22,9 @@ def seeds(request, seed) -> range:
     return range(seed * count, (seed + 1) * count)
 
 
-def campaign(family: str, seeds: range, **force: str) -> Tally:
+def campaign(family: str, seeds: range, prints: bool = False, **force: str) -> Tally:
     tally, failures = Tally(), []
-    for trial in trials(Engine(force=force, at_once=4), family, seeds):
+    for trial in trials(Engine(force=force, at_once=4, prints=prints), family, seeds):
         tally.add(trial.verdict)
         if trial.verdict.kind in (Kind.WRONG, Kind.BROKEN):
             failures.append(f"# {trial.name}: {trial.verdict.detail}\n{trial.script}")
@@ -45,6 +45,12 @@ def test_no_script_gets_a_wrong_answer_and_few_are_refused(seeds):
     tally = campaign("scripts", seeds)
     assert tally.returned > 0.7 * len(seeds)
     assert tally.needless_share < 0.02
+
+
+def test_every_digit_that_a_script_prints_is_right(seeds):
+    few = seeds[: len(seeds) // SCRIPTS_PER_JOIN]
+    tally = campaign("scripts", few, prints=True)
+    assert tally.routes[""] > 0.6 * len(few) and tally.returned > 0.7 * len(few)
 
 
 def test_no_script_on_a_partners_columns_gets_a_wrong_answer(seeds):

@@ -135,6 +135,6 @@ def test_what_a_few_engines_give_otherwise_gets_an_answer_of_numpys(session, scr
     assert_numpy_agrees(Cluster(session.folder).run(script, {}), script)
 
 
-def test_a_printed_sign_that_rounding_decides_is_refused(session):
+def test_a_printed_sign_that_rounding_decides_is_marked(session):
     outcome = Cluster(session.folder).run(f'{OPENING}print(sign(gap)); write(as.matrix(mean(w)), "out1")', {})
-    assert outcome.code == "NUMERICALLY_UNSTABLE"
+    assert outcome.completed and outcome.job["printed"][0].startswith("?")

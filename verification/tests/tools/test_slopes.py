@@ -53,7 +53,7 @@ LOANS = _loans()
 @pytest.fixture(scope="module")
 def client(tmp_path_factory):
     books = {"north": LOANS[: ROWS // 2], "south": LOANS[ROWS // 2 :]}
-    with cluster_of(tmp_path_factory.mktemp("slopes"), books, LIBRARY) as cluster:
+    with cluster_of(tmp_path_factory.mktemp("slopes"), books, LIBRARY | {"weights": {"loans": ["one"]}}) as cluster:
         yield larkspur.connect(cluster.folder)
 
 

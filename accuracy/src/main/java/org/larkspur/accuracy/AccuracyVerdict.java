@@ -9,6 +9,11 @@ import org.larkspur.planner.Forcing;
 public sealed interface AccuracyVerdict {
     /** @param estimatedErrors a {@link RelativeError} for each output, in order */
     record Vouched(Progress.Finished result, List<Double> estimatedErrors) implements AccuracyVerdict {
+        /** With only the digits that rounding does not decide. */
+        public List<String> printed() {
+            return result.lines().stream().map(ShownDigits::of).toList();
+        }
+
         double largestError() {
             return estimatedErrors.stream().reduce(0.0, Math::max);
         }

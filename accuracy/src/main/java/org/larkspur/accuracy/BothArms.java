@@ -38,6 +38,10 @@ final class BothArms {
     private final Deque<Detour> open = new ArrayDeque<>();
     private final Set<Integer> seen = new HashSet<>();
     private final Set<Integer> followed = new HashSet<>();
+
+    /** The script's own result, with printed numbers whose radii cover the paths so far. */
+    private Progress.Finished result;
+
     private boolean droppedPaths;
     private boolean needsEveryPath;
 
@@ -67,6 +71,7 @@ final class BothArms {
         } else if (uncarried(own).size() > MOST_FORKS) {
             return refusal(own, "more than " + MOST_FORKS + " branches");
         }
+        result = vouched.result();
         List<Double> errors = new ArrayList<>(vouched.estimatedErrors());
         Optional<AccuracyVerdict> ofCarried = firstObjection(own, someCarried(own), errors);
         if (ofCarried.isPresent()) {
@@ -80,7 +85,7 @@ final class BothArms {
             } else if (left == 0) {
                 // What an arm changes may be used only in that arm, where no two paths can be compared.
                 return firstObjection(own, everyCountOfArms(own), errors)
-                        .orElseGet(() -> new AccuracyVerdict.Vouched(vouched.result(), errors));
+                        .orElseGet(() -> new AccuracyVerdict.Vouched(result, errors));
             }
             Detour detour = open.poll();
             Path other = check.along(detour.arms);
@@ -92,7 +97,7 @@ final class BothArms {
             needsEveryPath |= other.operands.differFrom(detour.ofParent);
             branchOff(detour.arms, other);
         }
-        return new AccuracyVerdict.Vouched(vouched.result(), errors);
+        return new AccuracyVerdict.Vouched(result, errors);
     }
 
     private static List<Fork> uncarried(Path path) {
@@ -153,11 +158,11 @@ final class BothArms {
         if (other.verdict instanceof AccuracyVerdict.Replan || other.verdict instanceof AccuracyVerdict.Unchecked) {
             return Optional.of(other.verdict);
         }
-        return own.verdict instanceof AccuracyVerdict.Vouched ours
-                        && other.verdict instanceof AccuracyVerdict.Vouched theirs
-                        && agree(ours.result(), theirs, errors)
-                ? Optional.empty()
-                : Optional.of(refusal(own, "a branch, and its arms do not give the same outputs"));
+        if (other.verdict instanceof AccuracyVerdict.Vouched theirs && agree(result, theirs, errors)) {
+            result = PrintedRadii.widened(result, List.of(new PrintedRadii.OtherRun(theirs.result(), 1)));
+            return Optional.empty();
+        }
+        return Optional.of(refusal(own, "a branch, and its arms do not give the same outputs"));
     }
 
     /** @param errors grow to cover the other path's outputs */

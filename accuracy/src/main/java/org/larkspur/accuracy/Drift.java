@@ -64,7 +64,11 @@ final class Drift {
             throw new LarkspurException(
                     ErrorCode.NUMERICALLY_UNSTABLE, "rounding alone decides which outputs the script writes", HINT);
         }
-        return new AccuracyVerdict.Vouched(result, errors);
+        // A run with amplified errors counts in full, since a number may have jumped in it.
+        List<PrintedRadii.OtherRun> printers = others.stream()
+                .map(other -> new PrintedRadii.OtherRun(other.result, Math.max(1, margin / other.amplification)))
+                .toList();
+        return new AccuracyVerdict.Vouched(PrintedRadii.widened(result, printers), errors);
     }
 
     /**

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -134,11 +135,31 @@ final class RangeVerification {
         AccuracyVerdict reviewed = verdict instanceof AccuracyVerdict.Vouched
                 ? objection(tolerance).orElse(verdict)
                 : verdict;
-        Optional<AccuracyVerdict> proof = reviewed instanceof AccuracyVerdict.Unstable unstable
-                ? proof(unstable.reason(), tolerance)
-                : Optional.empty();
+        Optional<AccuracyVerdict.Vouched> proof = Optional.empty();
+        if (reviewed instanceof AccuracyVerdict.Unstable(LarkspurException refusal, boolean _)) {
+            proof = proof(tolerance, (claims, _) -> !OutputCounts.isRefusal(refusal) || claims.hasExactWholeCells());
+        } else if (reviewed instanceof AccuracyVerdict.Vouched vouched && forks.isEmpty()) {
+            reviewed = withProvenCounts(vouched, tolerance);
+        }
         MemoryAccount.current().hold(this, 0);
-        return new BothArms.Path(proof.orElse(reviewed), forks, operands, own.reordered(), proof.isPresent());
+        return new BothArms.Path(
+                proof.isPresent() ? proof.get() : reviewed, forks, operands, own.reordered(), proof.isPresent());
+    }
+
+    /** The runs also disagree on a printed count that is exact, if it is of the rows that lie on an exact mean. */
+    private AccuracyVerdict withProvenCounts(AccuracyVerdict.Vouched measured, double tolerance)
+            throws InterruptedException {
+        long open = PrintedRadii.openCounts(measured.result());
+        if (open == 0) {
+            return measured;
+        }
+        Operands ofMeasured = operands;
+        Optional<AccuracyVerdict.Vouched> proof =
+                proof(tolerance, (_, result) -> forks.isEmpty() && PrintedRadii.openCounts(result) < open);
+        forks = List.of();
+        operands = ofMeasured;
+        return proof.map(proven -> new AccuracyVerdict.Vouched(proven.result(), measured.estimatedErrors()))
+                .orElse(measured);
     }
 
     AggregateHistory history() {
@@ -316,7 +337,9 @@ final class RangeVerification {
                 .collect(Collectors.toSet());
     }
 
-    private Optional<AccuracyVerdict> proof(LarkspurException refusal, double tolerance) throws InterruptedException {
+    /** @param serves whether the ranges of a replay are narrow enough that the sites should be asked to confirm them */
+    private Optional<AccuracyVerdict.Vouched> proof(
+            double tolerance, BiPredicate<ClaimedRanges, Progress.Finished> serves) throws InterruptedException {
         Map<Lineage, Integer> levels = new HashMap<>();
         for (int tries = 0; tries < TRIES_AT_A_PROOF; tries++) {
             ClaimedRanges claims = new ClaimedRanges(history, tolerance, Map.copyOf(levels));
@@ -329,8 +352,7 @@ final class RangeVerification {
                 LarkspurException _ = ifRounding(failure);
                 return Optional.empty();
             }
-            if (SingleNumbers.isRefusal(refusal)
-                    && !(claims.hasExactWholeCells() && printsExactly(result, refusal.line()))) {
+            if (claims.mayHaveLostARange() || !serves.test(claims, result)) {
                 return Optional.empty();
             }
             Optional<Set<Lineage>> refused = refusedAmong(claims);
@@ -347,10 +369,6 @@ final class RangeVerification {
             }
         }
         return Optional.empty();
-    }
-
-    private static boolean printsExactly(Progress.Finished replay, int line) {
-        return replay.figures().stream().noneMatch(printed -> printed.line() == line && printed.hasRange());
     }
 
     /** The aggregates whose claims the sites do not confirm. Empty if they could not be asked of one. */

@@ -10,18 +10,12 @@ public sealed interface Progress {
     record Waiting(List<Demand> demands) implements Progress {}
 
     /** @param outputs in the order of writing; a scalar is 1 x 1 */
-    record Finished(List<Output> outputs, List<String> printed, List<Figures> figures) implements Progress {
-        public Finished(List<Output> outputs, List<String> printed) {
-            this(outputs, printed, List.of());
+    record Finished(List<Output> outputs, List<PrintedLine> lines) implements Progress {
+        /** As the script formatted them, with digits that may be only rounding. */
+        public List<String> printed() {
+            return lines.stream().map(line -> PrintedLine.textOf(line.pieces())).toList();
         }
     }
-
-    /**
-     * Printed text that rests on the data, but not on an iteration, whose progress and length may differ between engines.
-     *
-     * @param hasRange whether the run carries ranges, and a value in the text is not exact
-     */
-    record Figures(String text, int line, boolean hasRange) {}
 
     record Output(String name, Matrix value, AxisNames names, int line) {}
 }

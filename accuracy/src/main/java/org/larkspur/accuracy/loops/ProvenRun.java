@@ -2,6 +2,7 @@ package org.larkspur.accuracy.loops;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.DoublePredicate;
 import java.util.function.Supplier;
 import org.larkspur.accuracy.AccuracyVerdict;
@@ -15,6 +16,8 @@ import org.larkspur.accuracy.ranges.AggregateHistory;
 import org.larkspur.accuracy.ranges.AnswerStore;
 import org.larkspur.accuracy.ranges.ClaimedRanges;
 import org.larkspur.accuracy.ranges.MeasuredRanges;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Progress;
@@ -30,6 +33,9 @@ final class ProvenRun {
     private static final String TOO_WIDE = "its proof is too wide for an output or a branch";
     static final String OTHERS_IN_DOUBT = "rounding may decide one of the script's other aggregates";
 
+    /** The path is not made more precise for a score that is only printed, which then has about six digits. */
+    private static final double SHARE_OF_A_PRINTED_SCORE = 0x1p-24;
+
     private final Planner planner;
     private final Plan plan;
     private final ReplySource source;
@@ -39,6 +45,9 @@ final class ProvenRun {
     private final Supplier<DescentBound> bounds;
     private final Replay first;
 
+    /** What bounds the aggregates of the loop's scores: a loss's gradient where there is one, and else the sites' ranges. */
+    private record Claims(RangeObserver ranges, BiFunction<LogisticAggregate, Matrix, Optional<HeldOutLoss>> losses) {}
+
     /** One run from the first line. */
     private final class Replay {
         final DescentBound bound = bounds.get();
@@ -47,12 +56,12 @@ final class ProvenRun {
         final ProvenRanges ranges;
         Progress.Finished result;
 
-        Replay(Optional<RangeObserver> claims) {
+        Replay(Optional<Claims> claims) {
             ranges = new ProvenRanges(
                     bound,
                     Optional.of(measured),
-                    claims.map(observer -> new ProvenRanges.Scored(
-                            aggregate -> run.asLoss(aggregate, ProvenRun.this::heldOut), observer)),
+                    claims.map(given ->
+                            new ProvenRanges.Scored(aggregate -> run.asLoss(aggregate, given.losses), given.ranges)),
                     run);
             run.telling(asked -> Unproved.unless(
                             traced.questions().covers(asked), "its values decide what it asks of the sites"))
@@ -131,14 +140,47 @@ final class ProvenRun {
         List<Demand> wanted = first.run.madeUp();
         LoopSites.finish(
                 planner.start(plan, Rounding.NONE, new EarlyDemands(wanted)), source, LoopSites.MOST_OTHER_ROUNDS);
+        if (traced.writesScores()) {
+            return withClaimedScores(tolerance / 2, this::heldOut);
+        }
+        return withBoundsOnPrintedScores()
+                .orElseGet(() -> scored(Optional.empty(), new AggregateHistory(AnswerStore.NONE)));
+    }
+
+    /** Where the sites confirm no bounds, those numbers are printed as unchecked. That is no reason to step the loop. */
+    private Optional<Replay> withBoundsOnPrintedScores() throws InterruptedException {
+        if (first.result.lines().stream()
+                .flatMap(line -> line.figures().stream())
+                .allMatch(figure -> Double.isFinite(figure.radius()))) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(withClaimedScores(SHARE_OF_A_PRINTED_SCORE, (_, _) -> Optional.empty()));
+        } catch (Unproved _) {
+            return Optional.empty();
+        } catch (LarkspurException failure) {
+            if (failure.code() != ErrorCode.NUMERICALLY_UNSTABLE) {
+                throw failure;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private Replay withClaimedScores(double share, BiFunction<LogisticAggregate, Matrix, Optional<HeldOutLoss>> losses)
+            throws InterruptedException {
         AggregateHistory scores = new AggregateHistory(AnswerStore.NONE);
-        ClaimedRanges claims = ClaimedRanges.ofShare(scores, tolerance / 2);
-        Replay replay = new Replay(traced.writesScores() ? Optional.of(claims) : Optional.empty());
+        ClaimedRanges claims = ClaimedRanges.ofShare(scores, share);
+        Replay replay = scored(Optional.of(new Claims(claims, losses)), scores);
+        Unproved.unless(others.areConfirmed(claims), "its proof is too wide for an aggregate of its scores");
+        return replay;
+    }
+
+    private Replay scored(Optional<Claims> claims, AggregateHistory scores) {
+        Replay replay = new Replay(claims);
         replay.result = LoopSites.finish(
                 planner.start(plan, Rounding.NONE, replay.run).through(scores.ofOwnRun()),
                 source,
-                LoopSites.MOST_OTHER_ROUNDS + wanted.size());
-        Unproved.unless(others.areConfirmed(claims), "its proof is too wide for an aggregate of its scores");
+                LoopSites.MOST_OTHER_ROUNDS + first.run.madeUp().size());
         return replay;
     }
 }

@@ -21,22 +21,9 @@ public final class LoopResults {
 
     private final Map<Object, Map<Long, Set<Matrix>>> results = new IdentityHashMap<>();
 
-    /**
-     * An outer loop that goes on from their results, as Newton's method does from a solver's, corrects their drift in its next turn.
-     * So only the last is kept, which nothing corrects.
-     */
-    private final Map<Object, LastResult> iterated = new IdentityHashMap<>();
-
-    private record LastResult(long turns, Matrix value) {}
-
     private long cells;
 
-    public void note(Rounding.LoopStep step, Matrix value, boolean fedBack) {
-        if (fedBack && step.isInLoop()) {
-            LastResult before = iterated.put(step.instruction(), new LastResult(step.turns(), value));
-            cells += value.values().length - (before == null ? 0 : before.value.values().length);
-            return;
-        }
+    public void note(Rounding.LoopStep step, Matrix value) {
         Map<Long, Set<Matrix>> byTurn = results.computeIfAbsent(step.instruction(), _ -> new HashMap<>());
         long size = CELLS_OF_AN_ENTRY + value.values().length;
         boolean hasRoom = byTurn.size() * size < CELLS_OF_AN_INSTRUCTION;
@@ -49,11 +36,7 @@ public final class LoopResults {
 
     /** What this run had in place of a value of the script's own run. A function's loop has a result for each call. */
     Optional<Matrix> counterpart(Rounding.LoopStep step, Matrix own) {
-        LastResult last = step.isInLoop() ? iterated.get(step.instruction()) : null;
-        Map<Long, Set<Matrix>> byTurn = last == null
-                ? results.getOrDefault(step.instruction(), Map.of())
-                : Map.of(last.turns, Set.of(last.value));
-        return byTurn.getOrDefault(step.turns(), Set.of()).stream()
+        return results.getOrDefault(step.instruction(), Map.of()).getOrDefault(step.turns(), Set.of()).stream()
                 .filter(value -> value.rows() == own.rows() && value.cols() == own.cols())
                 .min(Comparator.comparingDouble(value -> distance(own.values(), value.values())));
     }

@@ -183,7 +183,7 @@ public final class Driver implements Engine {
                                 outputs.get(i).names(),
                                 vouched.estimatedErrors().get(i)))
                         .toList(),
-                vouched.result().printed(),
+                vouched.printed(),
                 prediction);
     }
 }

@@ -24,7 +24,6 @@ import org.larkspur.language.machine.Script;
 import org.larkspur.planner.Forcing;
 import org.larkspur.planner.Plan;
 import org.larkspur.planner.Planner;
-import org.larkspur.testing.KnownIssue;
 
 /** Conjugate gradient has one place to end, but rounding decides the way there. */
 class KeptIterateTest {
@@ -133,9 +132,6 @@ class KeptIterateTest {
     }
 
     @Test
-    @KnownIssue(
-            value = "A2: a result that an outer loop feeds back has its measured range only in the last turn",
-            symptom = "to raise a throwable")
     void soIsOneThatIsKeptFromAnEarlierTurnOfThatLoop() {
         assertRefusedIfFedBack("if (turn == 1) B = mean(min(share + 0 * X[, 1], cap))");
     }

@@ -91,11 +91,7 @@ final class InputOutput {
 
     private static void print(Call call) {
         Text first = call.wording(call.optional("value").orElse(Text.of("")));
-        call.graph()
-                .effects()
-                .print(
-                        call.further().isEmpty() ? first : ValueText.format(call.graph(), first, call.further()),
-                        call.graph().line());
+        call.graph().print(call.further().isEmpty() ? first : ValueText.format(call.graph(), first, call.further()));
     }
 
     private static Value toText(Call call) {

@@ -144,7 +144,7 @@ public final class Script {
     public Progress.Finished runOn(Map<String, Object> args, Datasets.Pooled data) {
         try {
             var run = (Progress.Finished) new Run(program, args, data, Rounding.NONE, Speculation.OFF).advance();
-            return new Progress.Finished(outputsOf(run), run.printed(), run.figures());
+            return new Progress.Finished(outputsOf(run), run.lines());
         } catch (OutOfMemoryError _) {
             throw Errors.limit(
                     "the pooled run needs more memory than this machine can give it",

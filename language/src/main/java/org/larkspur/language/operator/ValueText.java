@@ -6,11 +6,13 @@ import java.util.ArrayList;
 import java.util.IllegalFormatException;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.language.PrintedLine.Piece;
+import org.larkspur.language.PrintedLine.Words;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
@@ -24,6 +26,9 @@ public final class ValueText {
     private static final int MAX_CHARACTERS = 1 << 20;
     private static final int WORK_OF_A_NUMBER = 300;
     private static final Pattern HUGE_FIELD = Pattern.compile("%[-#+ 0,(<$.\\d]{0,32}\\d{4}");
+
+    private static final Pattern FIELD =
+            Pattern.compile("%(?:(?<index>\\d+)\\$)?(?<form>[-#+ 0,(<.\\d]*[tT]?[a-zA-Z%])");
 
     /** How much of a matrix is shown, and how. */
     public record Layout(int rows, int cols, int decimals, String separator, String lineSeparator) {
@@ -44,14 +49,34 @@ public final class ValueText {
             return all;
         }
         Central central = Shapes.central(graph, value, operation);
-        Supplier<String> recipe = () -> central.isScalar() ? scalar(central) : matrix(graph, central.matrix(), layout);
-        return new Text(graph.derive(recipe, central.cells()));
+        return graph.text(
+                () -> central.isScalar()
+                        ? List.of(graph.figure(scalar(central), central, 0))
+                        : matrix(graph, central, layout),
+                central.cells());
     }
 
     public static Text join(Graph graph, Text left, Text right) {
         Lazy<String> first = left.characters();
         Lazy<String> second = right.characters();
-        return new Text(graph.derive(() -> bounded(first.get() + second.get()), first, second));
+        return graph.text(
+                () -> {
+                    requireRoomFor(first.get().length() + second.get().length());
+                    List<Piece> pieces = new ArrayList<>(left.pieces());
+                    right.pieces().forEach(piece -> append(pieces, piece));
+                    return pieces;
+                },
+                first,
+                second);
+    }
+
+    /** Words run together, so that the same text has the same pieces however it was joined. */
+    private static void append(List<Piece> pieces, Piece next) {
+        if (next instanceof Words && !pieces.isEmpty() && pieces.getLast() instanceof Words(String before)) {
+            pieces.set(pieces.size() - 1, new Words(before + next.text()));
+        } else {
+            pieces.add(next);
+        }
     }
 
     /** Fills in a pattern such as {@code "%d of %.2f"}. */
@@ -61,13 +86,64 @@ public final class ValueText {
                 .toList();
         List<Lazy<?>> inputs = new ArrayList<>(List.of(pattern.characters()));
         fields.forEach(field -> field.visit(inputs::add));
-        Supplier<String> recipe = () -> fill(
-                pattern.characters().get(),
-                fields.stream().map(ValueText::field).toArray());
-        return new Text(graph.derive(recipe, inputs.toArray(Lazy<?>[]::new)));
+        return graph.text(() -> filled(graph, pattern, fields), inputs.toArray(Lazy<?>[]::new));
     }
 
-    private static String fill(String pattern, Object[] fields) {
+    /** Field by field, once the whole pattern is known to fit. */
+    private static List<Piece> filled(Graph graph, Text pattern, List<Value> fields) {
+        String characters = pattern.characters().get();
+        String _ = fill(characters, fields.stream().map(ValueText::field).toArray());
+        List<Piece> pieces = new ArrayList<>();
+        Matcher found = FIELD.matcher(characters);
+        int end = 0;
+        int next = 0;
+        int index = 0;
+        for (; found.find(); end = found.end()) {
+            addLiteral(pieces, pattern, end, found.start());
+            String form = "%" + found.group("form").replace("<", "");
+            if (form.endsWith("%") || form.equals("%n")) {
+                append(pieces, new Words(fill(form)));
+                continue;
+            }
+            if (!found.group("form").contains("<")) {
+                index = found.group("index") == null ? next++ : Integer.parseInt(found.group("index")) - 1;
+            }
+            String text = fill(form, field(fields.get(index)));
+            if (fields.get(index) instanceof Text given) {
+                addPadded(pieces, given, text);
+            } else {
+                pieces.add(graph.figure(text, (Central) fields.get(index), 0));
+            }
+        }
+        addLiteral(pieces, pattern, end, characters.length());
+        return pieces;
+    }
+
+    /** The pattern's own pieces between two of its fields. */
+    private static void addLiteral(List<Piece> pieces, Text pattern, int from, int to) {
+        int start = 0;
+        for (Piece piece : pattern.pieces()) {
+            int length = piece.text().length();
+            String part =
+                    piece.text().substring(Math.clamp(from - start, 0, length), Math.clamp(to - start, 0, length));
+            append(pieces, part.length() == length ? piece : new Words(part));
+            start += length;
+        }
+    }
+
+    private static void addPadded(List<Piece> pieces, Text given, String padded) {
+        String characters = given.characters().get();
+        int start = padded.indexOf(characters);
+        if (start < 0) {
+            append(pieces, new Words(padded));
+            return;
+        }
+        append(pieces, new Words(padded.substring(0, start)));
+        given.pieces().forEach(piece -> append(pieces, piece));
+        append(pieces, new Words(padded.substring(start + characters.length())));
+    }
+
+    private static String fill(String pattern, Object... fields) {
         long longest = Stream.of(fields)
                 .mapToLong(field -> field.toString().length())
                 .max()
@@ -77,7 +153,9 @@ public final class ValueText {
             throw tooLong();
         }
         try {
-            return bounded(String.format(Locale.ROOT, pattern, fields));
+            String text = String.format(Locale.ROOT, pattern, fields);
+            requireRoomFor(text.length());
+            return text;
         } catch (IllegalFormatException _) {
             throw Errors.script("the format does not fit the values", "Use %d for integers, %f for doubles, or %s.");
         }
@@ -104,17 +182,29 @@ public final class ValueText {
         return whole ? Long.toString((long) number) : Double.toString(number);
     }
 
-    private static String matrix(Graph graph, Matrix matrix, Layout layout) {
-        StringBuilder text = new StringBuilder();
+    private static List<Piece> matrix(Graph graph, Central value, Layout layout) {
+        Matrix matrix = value.matrix();
+        Words separator = new Words(layout.separator());
+        Words lineSeparator = new Words(layout.lineSeparator());
+        List<Piece> pieces = new ArrayList<>();
+        long length = 0;
         for (int row = 0; row < Math.min(layout.rows(), matrix.rows()); row++) {
             for (int col = 0; col < Math.min(layout.cols(), matrix.cols()); col++) {
                 graph.meter().work(WORK_OF_A_NUMBER);
-                text.append(col == 0 ? "" : layout.separator()).append(cell(matrix.get(row, col), layout.decimals()));
-                bounded(text);
+                if (col > 0) {
+                    pieces.add(separator);
+                    length += separator.text().length();
+                }
+                String text = cell(matrix.get(row, col), layout.decimals());
+                pieces.add(graph.figure(text, value, row * matrix.cols() + col));
+                length += text.length();
+                requireRoomFor(length);
             }
-            bounded(text.append(layout.lineSeparator()));
+            pieces.add(lineSeparator);
+            length += lineSeparator.text().length();
+            requireRoomFor(length);
         }
-        return text.toString();
+        return pieces;
     }
 
     private static String cell(double number, int decimals) {
@@ -125,11 +215,10 @@ public final class ValueText {
                 : Double.toString(number);
     }
 
-    private static <T extends CharSequence> T bounded(T text) {
-        if (text.length() > MAX_CHARACTERS) {
+    private static void requireRoomFor(long characters) {
+        if (characters > MAX_CHARACTERS) {
             throw tooLong();
         }
-        return text;
     }
 
     private static LarkspurException tooLong() {

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.larkspur.algebra.AxisNames;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.language.PrintedLine;
 import org.larkspur.language.Progress;
 
 /** What a run has read, printed, written and promised to check, in order. A wrong guess takes the latest back. */
@@ -34,7 +35,7 @@ public final class Effects {
     private record Written(String name, Central value, int line, long charactersOfNames, long[] place) {}
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record Printed(Lazy<String> line, int lineOfScript, long[] place) {}
+    private record Printed(Text text, int line, long turn, long[] place) {}
 
     /** A moment in the run. */
     public record Mark(int nodes, int printed, int written, int read) {}
@@ -48,12 +49,12 @@ public final class Effects {
         caller = place;
     }
 
-    public void print(Text line, int lineOfScript) {
+    void print(Text text, int line, LoopNest loops) {
         if (printed.size() == MAX_LINES) {
             throw Errors.limit("the script printed more than " + MAX_LINES + " lines", "Print less often.");
         }
-        check(line.characters());
-        printed.add(new Printed(line.characters(), lineOfScript, caller.path()));
+        check(text.characters());
+        printed.add(new Printed(text, line, loops.turns(), caller.path()));
     }
 
     public void write(String name, Central value, int line) {
@@ -134,7 +135,7 @@ public final class Effects {
 
     public void visitAll(Consumer<Lazy<?>> visitor) {
         nodes.forEach(visitor);
-        printed.forEach(one -> visitor.accept(one.line));
+        printed.forEach(one -> one.text.visit(visitor));
         written.forEach(output -> output.value.visit(visitor));
     }
 
@@ -164,19 +165,20 @@ public final class Effects {
         }
         List<Printed> known = printed.stream()
                 .sorted(Comparator.comparing(Printed::place, Arrays::compare))
-                .filter(one -> one.line.isKnown())
+                .filter(one -> one.text.characters().isKnown())
                 .toList();
-        List<String> lines = known.stream().map(one -> one.line.get()).toList();
-        if (lines.stream().mapToLong(String::length).sum() > MAX_PRINTED_CHARACTERS) {
+        if (known.stream()
+                        .mapToLong(one -> one.text.characters().get().length())
+                        .sum()
+                > MAX_PRINTED_CHARACTERS) {
             throw Errors.limit(
                     "the script printed more than " + MAX_PRINTED_CHARACTERS + " characters",
                     "Write large matrices instead of printing them.");
         }
-        List<Progress.Figures> figures = known.stream()
-                .filter(one -> one.line.newestTrip > 0 && !one.line.isIterated && one.line.endedLoops == 0)
-                .map(one ->
-                        new Progress.Figures(one.line.get(), one.lineOfScript, RangeTracker.originOf(one.line) != 0))
-                .toList();
-        return new Progress.Finished(List.copyOf(outputs.values()), lines, figures);
+        return new Progress.Finished(
+                List.copyOf(outputs.values()),
+                known.stream()
+                        .map(one -> new PrintedLine(one.text.pieces(), one.line, one.turn, false))
+                        .toList());
     }
 }

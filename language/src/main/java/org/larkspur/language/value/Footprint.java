@@ -47,6 +47,10 @@ public final class Footprint implements Consumer<Lazy<?>> {
         };
     }
 
+    static long ofPieces(Lazy<?> node) {
+        return (long) CELLS_OF_A_REFERENCE * node.pieces.size();
+    }
+
     @Override
     public void accept(Lazy<?> root) {
         open.push(root);
@@ -57,6 +61,7 @@ public final class Footprint implements Consumer<Lazy<?>> {
                 Collections.addAll(open, node.inputs);
             } else if (node.isKnown()) {
                 hold(node.value, node.line);
+                cells += !node.pieces.isEmpty() && seen.add(node.pieces) ? ofPieces(node) : 0;
                 cells += node.track != null && seen.add(node.track) ? node.track.cells() : 0;
             }
         }

@@ -1,10 +1,12 @@
 package org.larkspur.language.value;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.language.PrintedLine;
 import org.larkspur.language.Rehearsal;
 
 /** A node of the operator DAG. Once it is settled it lets go of its inputs, so a long loop leaves no chain behind. */
@@ -82,11 +84,8 @@ public final class Lazy<T> {
 
     boolean isWarmStart;
 
-    /** The {@link LoopNest#bit} of each loop on whose results it rests. */
-    long endedLoops;
-
-    /** Whether it rests on a value from the data that one turn of a loop has left to a later one. */
-    boolean isIterated;
+    /** Only of a string with numbers in it. */
+    List<PrintedLine.Piece> pieces = List.of();
 
     /** Only in a run that carries ranges. */
     RangeTracker.Track track;

@@ -57,15 +57,6 @@ public final class LoopNest {
         return !later.includes(this);
     }
 
-    /** Whether there is an innermost loop, and it is no longer in this turn at the other moment. */
-    boolean hasTurnedBy(LoopNest later) {
-        LoopNest loop = later;
-        while (loop != null && loop.start != start) {
-            loop = loop.outer;
-        }
-        return outer != null && (loop == null || loop.turns != turns);
-    }
-
     /** Those of these loops that are still running at the other moment. */
     public LoopNest sharedWith(LoopNest later) {
         LoopNest shared = this;
@@ -75,9 +66,8 @@ public final class LoopNest {
         return shared;
     }
 
-    /** Stands for the innermost loop, in whichever turn or call. Loops far apart in a script may share one. */
-    long bit() {
-        return 1L << test;
+    long turns() {
+        return turns;
     }
 
     public int depth() {

@@ -253,7 +253,10 @@ public final class RangeTracker {
                         Arrays.stream(inputs).filter(Objects::nonNull).toList(),
                         result),
                 () -> byCells(node, ruled, inputs, result));
-        if (track.restsOnLoop && ruled != null && onlyShrinksWithItsOperands(ruled.operator(), inputs)) {
+        if (track.restsOnLoop
+                && ruled != null
+                && (onlyShrinksWithItsOperands(ruled.operator(), inputs)
+                        || (track.inLoop && isClamp(ruled.operator(), inputs)))) {
             ranges = ranges.withoutBoundedKinks();
         }
         Object operator = ruled == null ? null : ruled.operator();
@@ -305,6 +308,15 @@ public final class RangeTracker {
                 && inputs[1].isExact()
                 && inputs[1].value().equals(Matrix.scalar(2));
         return (squares || operator == BinaryOp.MULTIPLY || operator == UnaryOp.SQRT)
+                && Arrays.stream(inputs).allMatch(input -> input.kink().arePoints());
+    }
+
+    /**
+     * In a loop it is left to the run that takes its operand across the bound. Only a run shows whether the next turn corrects that,
+     * as Newton's method does when it caps a solver's rough step.
+     */
+    private static boolean isClamp(Object operator, RangedMatrix[] inputs) {
+        return (operator == BinaryOp.MIN || operator == BinaryOp.MAX)
                 && Arrays.stream(inputs).allMatch(input -> input.kink().arePoints());
     }
 
@@ -394,6 +406,13 @@ public final class RangeTracker {
 
     private static boolean hasLooseZero(Lazy<?> node) {
         return node.track != null && node.track.hasLooseZero;
+    }
+
+    /** How far from the cell the exact value may be. It is zero unless the ranges are those of a proof. */
+    double provenRadius(Lazy<Matrix> node, int cell) {
+        return observer.proves() && node.track != null && node.track.ranges != null
+                ? node.track.ranges.full().get(cell).radiusAbout(node.value.values()[cell])
+                : 0;
     }
 
     static long originOf(Lazy<?> node) {
