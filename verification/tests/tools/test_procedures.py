@@ -92,7 +92,8 @@ def test_the_three_models_run_under_any_plan(cluster, force):
 
     expect.matches(fit, beta=ridge(x, y, 0.37))
     np.testing.assert_allclose(expect.completes(axes).outputs["variances"].ravel(), np.linalg.eigvalsh(np.cov(x.T))[:1:-1], 1e-9)
-    expect.matches(logit, beta=descent(x, y, 40))
+    beta = descent(x, y, 40)
+    expect.matches(logit, beta=beta, slopes=beta[:-1])
     assert logit.stats["predicted_iterations"] > 0 or force != {"loops": "predict"}
     assert not denials(cluster, fit, axes, logit)
 

@@ -40,7 +40,7 @@ def _loans() -> pd.DataFrame:
         spent=loans[ITEMS].sum(axis=1),
         wealth=(loans.assets + loans.stock + loans.low).round(2),
         near=x + z / 3e4,
-        large=loans.t + 1e6,
+        large=loans.t + 1e9,
         tenth=0.1,
         odd=row % 2 / 10,
         pairs=row // 2 % 2 / 10,
