@@ -1,8 +1,10 @@
 package org.larkspur.coordinator.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import java.math.BigDecimal;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,6 +168,24 @@ class ProvenLoopsTest {
         assertThat(result.printed())
                 .containsExactly(
                         "" + (long) scripts.pooled(script + "; B = right").get(0, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sum(B ^ 2)", "mean(sigmoid(X %*% B))"})
+    void aPrintedNumberHasTheDigitsThatTheProofLeaves(String number) throws InterruptedException {
+        JobResult result = scripts.result(loop(DESCENT) + "; print(" + number + ")", Scripts.PREDICTED);
+        BigDecimal shown = new BigDecimal(result.printed().getFirst());
+        assertThat(result.prediction().iterations()).isEqualTo(200);
+        assertThat(shown.precision()).isBetween(5, 14);
+        assertThat(shown.doubleValue())
+                .isCloseTo(scripts.pooled(loop(DESCENT) + "; B = " + number).get(0, 0), within(shown.ulp().doubleValue()));
+    }
+
+    @Test
+    void scoresTooManyToConfirmArePrintedAsUnchecked() throws InterruptedException {
+        JobResult result = scripts.result(loop(DESCENT + "; print(mean((X %*% B > 0) == y))"), Scripts.PREDICTED);
+        assertThat(result.prediction().iterations()).isEqualTo(200);
+        assertThat(result.printed()).hasSize(200).allMatch(line -> line.matches("\\?\\(0\\.\\d+\\+-Infinity\\)"));
     }
 
     @Test
