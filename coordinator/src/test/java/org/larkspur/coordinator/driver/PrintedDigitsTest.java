@@ -85,14 +85,16 @@ class PrintedDigitsTest {
 
     @Test
     void aLineThatOnlySomeRunsPrintIsMarked() throws InterruptedException {
-        List<String> printed = printed(0, "print('before'); if (d > 0) print('up: ' + mean(p)) else print('down: ' + mean(p))");
+        List<String> printed =
+                printed(0, "print('before'); if (d > 0) print('up: ' + mean(p)) else print('down: ' + mean(p))");
         assertThat(printed.getFirst()).isEqualTo("before");
         assertThat(printed.getLast()).matches("\\? (up|down): \\?\\(1\\.\\d\\d?\\+-Infinity\\)");
     }
 
     @Test
     void chaosTakesALoopsDigitsOneByOne() throws InterruptedException {
-        List<String> printed = printed(0, "z = 0.3 + mean(x); for (i in 1:200) { z = 3.99 * z * (1 - z); print(i + ': ' + z) }");
+        List<String> printed =
+                printed(0, "z = 0.3 + mean(x); for (i in 1:200) { z = 3.99 * z * (1 - z); print(i + ': ' + z) }");
         assertThat(printed.getFirst()).matches("1: 0\\.\\d{10,15}");
         assertThat(printed.get(29)).matches("30: 0\\.\\d{1,9}");
         assertThat(printed.getLast()).startsWith("200: ?(");

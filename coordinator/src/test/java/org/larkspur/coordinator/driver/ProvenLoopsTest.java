@@ -1,8 +1,8 @@
 package org.larkspur.coordinator.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.within;
 
 import java.math.BigDecimal;
 import java.util.Map;
@@ -171,14 +171,16 @@ class ProvenLoopsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"sum(B ^ 2)", "mean(sigmoid(X %*% B))"})
+    @ValueSource(strings = {"sum(B ^ 2)", "mean(sigmoid(X %*% B[1:8, ]))"})
     void aPrintedNumberHasTheDigitsThatTheProofLeaves(String number) throws InterruptedException {
         JobResult result = scripts.result(loop(DESCENT) + "; print(" + number + ")", Scripts.PREDICTED);
         BigDecimal shown = new BigDecimal(result.printed().getFirst());
         assertThat(result.prediction().iterations()).isEqualTo(200);
         assertThat(shown.precision()).isBetween(5, 14);
         assertThat(shown.doubleValue())
-                .isCloseTo(scripts.pooled(loop(DESCENT) + "; B = " + number).get(0, 0), within(shown.ulp().doubleValue()));
+                .isCloseTo(
+                        scripts.pooled(loop(DESCENT) + "; B = " + number).get(0, 0),
+                        within(shown.ulp().doubleValue()));
     }
 
     @Test
