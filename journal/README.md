@@ -987,3 +987,7 @@ One entry for each bug, under its id.
 
 ## Declarations in place of guesses, memory at safe sites, and joins
 
+- [5500](5500-K19-only-whole-number-relations-are-exact.md) K19: only a relation of whole numbers is exact
+- [5501](5501-V7-slopes-apart-from-the-intercept.md) V7: slopes are checked apart from the intercept
+- [5502](5502-A2-results-that-are-fed-back.md) A2: a result that is fed back has its range in every turn
+- [5503](5503-K12-printing-only-checked-digits.md) K12: printing only the digits that were checked
