@@ -991,3 +991,6 @@ One entry for each bug, under its id.
 - [5501](5501-V7-slopes-apart-from-the-intercept.md) V7: slopes are checked apart from the intercept
 - [5502](5502-A2-results-that-are-fed-back.md) A2: a result that is fed back has its range in every turn
 - [5503](5503-K12-printing-only-checked-digits.md) K12: printing only the digits that were checked
+- [5300](5300-each-site-lists-a-datasets-holders.md) Each site lists a dataset's holders
+- [5301](5301-a-ledger-has-an-id.md) A ledger has an id
+- [5302](5302-U13-and-three-limits.md) U13, and three known issues that were limits

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
@@ -23,11 +24,17 @@ import org.larkspur.protocol.disk.PrivateFolder;
 
 /** Copies a ledger to a folder while its coordinator runs, and back while it does not. The folder holds a database and its files. */
 public final class Backup {
-    /** Of the answer to {@link PeerCall#PROMISED} from a coordinator whose ledger the sites have refused. */
-    static final int BYTES_OF_A_REFUSAL = 1;
-
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
     private static final int MOST_LOOKS = 150;
+
+    /** A coordinator that has just started hears the sites within moments. */
+    private static final int MOST_LOOKS_FOR_SITES = 30;
+
+    /** Why a coordinator cannot say that its ledger is the latest. */
+    enum Doubt {
+        REFUSED,
+        SITES_UNHEARD
+    }
 
     /** @param damaged the jobs of which a piece could not be read; all else of them was copied */
     public record Summary(long jobs, long bytes, List<JobId> damaged) {}
@@ -40,6 +47,9 @@ public final class Backup {
             super(reason);
         }
     }
+
+    /** @param withheld how many more coordinators will give theirs once they have heard every site */
+    private record Promises(List<Position> marks, int withheld) {}
 
     private final Path source;
     private final LedgerFolder sourceFolder;
@@ -107,13 +117,18 @@ public final class Backup {
             }
             Summary summary = backup.copyTo(draft.database(), draft.root());
             HistoryLoss.record(draft.database());
+            // It keeps this id until a leader is about to serve it, so one restored coordinator still catches up.
+            IdChange.in(draft.database())
+                    .map(IdChange::to)
+                    .orElse(LedgerId.FIRST)
+                    .storeIn(draft.root());
             if (config.isAlone()) {
                 Durable.copy(draft.database(), draft.spareDatabase());
             }
             TermIndex last = LedgerDatabase.lastEntryIn(draft.database());
             long known = Math.max(
                     last.getTerm(), markOf(config).map(Position::raftTerm).orElse(0L));
-            long term = NewHistory.termBeyond(known);
+            long term = known + StartupCheck.TERMS_SKIPPED_AFTER_A_LOSS;
             draft.writeTerm(term);
             if (hadLedger) {
                 ledger.moveAside("before-restore-");
@@ -123,6 +138,7 @@ public final class Backup {
             Durable.move(draft.root(), ledger.root());
             for (Path mark : LedgerFolder.list(config.markDir(), "")) {
                 if (mark.endsWith(HighWaterMark.FILE)
+                        || mark.endsWith(LedgerId.FILE)
                         || mark.endsWith(StoredMembers.RECORD)
                         || mark.toString().endsWith(PeerHighWaterMark.SUFFIX)) {
                     Files.delete(mark);
@@ -143,16 +159,32 @@ public final class Backup {
      * An acknowledged entry is under the marks of a majority, and so under one of any majority's. Only a coordinator that
      * runs, and knows that its mark is neither lost nor old, counts towards that majority.
      */
-    private static TermIndex lastPromised(LedgerConfig config) throws IOException {
-        if (SiteWitnesses.haveRefused(config.stateDir())) {
-            throw refusedAt(config.name());
+    private static TermIndex lastPromised(LedgerConfig config) throws IOException, InterruptedException {
+        for (int looks = 0; ; looks++) {
+            if (SiteWitnesses.haveRefused(config.stateDir()) || idOf(config).retired()) {
+                throw refusedAt(config.name());
+            }
+            Promises promises = config.isAlone() ? ownPromise(config) : askForPromises(config);
+            if (2 * promises.marks().size() > config.members().size()) {
+                return promises.marks().stream()
+                        .reduce(Position.START, Position::orLater)
+                        .lastEntry();
+            } else if (2 * (promises.marks().size() + promises.withheld())
+                    <= config.members().size()) {
+                throw new MayBeBehind(
+                        "too few coordinators answer, and know what they have stored, to tell whether this ledger is up to date");
+            } else if (looks == MOST_LOOKS_FOR_SITES) {
+                throw new MayBeBehind(
+                        "some site may have seen a later ledger: not every site has connected since the coordinators started, or they are stopped");
+            }
+            Thread.sleep(BETWEEN_LOOKS);
         }
-        List<Position> marks = config.isAlone() ? markOf(config).stream().toList() : askForPromises(config);
-        if (2 * marks.size() <= config.members().size()) {
-            throw new MayBeBehind(
-                    "too few coordinators answer, and know what they have stored, to tell whether this ledger is up to date");
-        }
-        return marks.stream().reduce(Position.START, Position::orLater).lastEntry();
+    }
+
+    private static Promises ownPromise(LedgerConfig config) throws IOException {
+        return SitesHeardLock.isHeld(config.stateDir())
+                ? new Promises(markOf(config).stream().toList(), 0)
+                : new Promises(List.of(), 1);
     }
 
     private static MayBeBehind refusedAt(String coordinator) {
@@ -160,7 +192,8 @@ public final class Backup {
                 "the sites have seen a later ledger than that of %s, whose log says what to do".formatted(coordinator));
     }
 
-    private static List<Position> askForPromises(LedgerConfig config) throws MayBeBehind {
+    private static Promises askForPromises(LedgerConfig config) throws IOException {
+        List<LedgerId> own = List.of(idOf(config));
         Map<String, InetSocketAddress> members = new HashMap<>(config.peers());
         members.put(
                 config.name(),
@@ -170,13 +203,13 @@ public final class Backup {
                                 config.address().getPort())
                         : config.address());
         List<Position> promises = new ArrayList<>();
-        List<String> refused = new ArrayList<>();
+        Map<String, Doubt> doubts = new TreeMap<>();
         members.forEach((name, address) -> {
-            try (PeerClient client =
-                    new PeerClient(name, address, config.credentials().sslContext(), new ProtocolVersion())) {
+            try (PeerClient client = new PeerClient(
+                    name, address, config.credentials().sslContext(), new ProtocolVersion(), () -> own)) {
                 byte[] answer = client.call(PeerCall.PROMISED, new byte[0]);
-                if (answer.length == BYTES_OF_A_REFUSAL) {
-                    refused.add(name);
+                if (answer.length == 1) {
+                    doubts.put(name, Doubt.values()[answer[0]]);
                 } else if (answer.length > 0) {
                     promises.add(Position.read(ByteBuffer.wrap(answer)));
                 }
@@ -184,10 +217,16 @@ public final class Backup {
                 // The others may be enough.
             }
         });
-        if (!refused.isEmpty()) {
-            throw refusedAt(refused.getFirst());
+        for (Map.Entry<String, Doubt> doubt : doubts.entrySet()) {
+            if (doubt.getValue() == Doubt.REFUSED) {
+                throw refusedAt(doubt.getKey());
+            }
         }
-        return promises;
+        return new Promises(promises, doubts.size());
+    }
+
+    private static LedgerId idOf(LedgerConfig config) throws IOException {
+        return LedgerId.storedIn(LedgerFolder.in(config.stateDir()).root()).orElse(LedgerId.FIRST);
     }
 
     private static Optional<Position> markOf(LedgerConfig config) throws IOException {
