@@ -59,7 +59,7 @@ final class ProvenRun {
         Replay(Optional<Claims> claims) {
             ranges = new ProvenRanges(
                     bound,
-                    Optional.of(measured),
+                    Optional.of(new ProvenRanges.Beside(measured, traced.plainSums())),
                     claims.map(given ->
                             new ProvenRanges.Scored(aggregate -> run.asLoss(aggregate, given.losses), given.ranges)),
                     run);
