@@ -14,4 +14,12 @@ The clamp's kink is dropped only if its operands have none, so a kink from an ea
 
 **Measured.** The marked test of `KeptIterateTest` is now refused, and the Newton fits there are not. The fuzzer, on the same fresh seeds from 7,310,000, before and after all the changes to the check:
 
-FUZZ
+| Family | Run | Returned, before and after | Stable ones refused, before | After |
+|---|---|---|---|---|
+| `scripts` | 2,000 | 1,583 | 30 | 31 |
+| `loops` | 200 | 164 | 3 | 3 |
+| `ties` | 400 | 104 | 89 | 90 |
+| `feedback` | 75 | 40 | 1 | 1 |
+
+The two further refusals, of seeds 7310152 and 7310345, were refusals by the privacy rules before. Neither script has a loop or prints.
+No answer is wrong, but for one that the fuzzer calls so both before and after. `ties` 7310122 takes `sqrt(-sd(fee))` of a constant column: the result is exactly that of extended precision, and NumPy has NaN in every order.

@@ -27,6 +27,6 @@ The test now asserts that the result is within its estimated error, and that `d`
 
 **Measured.** The fuzzer's new `--digits` has scripts print what they wrote, and holds each digit and bound against extended precision or NumPy.
 
-DIGITS
+Of 600 `scripts`, 523 completed, and none showed a wrong digit. Twenty showed a number as in doubt.
 
 **Tests.** `PrintedDigitsTest`, and `test_every_digit_that_a_script_prints_is_right`.
