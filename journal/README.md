@@ -994,6 +994,10 @@ One entry for each bug, under its id.
 - [5201](5201-K16-a-kind-that-only-the-owner-knows.md) K16: A kind that only the owner knows
 - [5202](5202-C23-ticks-and-16-bits.md) C23: Ticks and 16-bit numbers in an exported query
 - [5203](5203-what-a-parquet-file-records.md) V1, V3, V4: What a Parquet file records, and DuckDB passes over
+- [5500](5500-K19-only-whole-number-relations-are-exact.md) K19: only a relation of whole numbers is exact
+- [5501](5501-V7-slopes-apart-from-the-intercept.md) V7: slopes are checked apart from the intercept
+- [5502](5502-A2-results-that-are-fed-back.md) A2: a result that is fed back has its range in every turn
+- [5503](5503-K12-printing-only-checked-digits.md) K12: printing only the digits that were checked
 - [5000](5000-a-second-reading-of-K11-R7-R10.md) A second reading of K11, R7 and R10
 - [5001](5001-carry-the-product-with-the-residual.md) Carry the product with a carried residual
 - [5002](5002-a-mean-is-good-to-a-few-places.md) A compensated mean is good to a few last places
