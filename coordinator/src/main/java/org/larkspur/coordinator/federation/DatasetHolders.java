@@ -55,10 +55,11 @@ final class DatasetHolders {
      */
     synchronized boolean review() {
         boolean moved = false;
-        for (Map.Entry<Member, Member.Claim> each : revise().entrySet()) {
-            Member.Claim claim = each.getValue();
+        for (Map.Entry<Member, SiteClaim> each : revise().entrySet()) {
+            SiteClaim claim = each.getValue();
             if (claim.proposal() != 0) {
-                moved |= each.getKey().decideProposal(claim.proposal(), awaitedBy(each.getKey(), claim.proposed()));
+                moved |= each.getKey()
+                        .decide(new ProposalDecision(claim.proposal(), awaitedBy(each.getKey(), claim.proposed())));
             }
         }
         return moved;
@@ -164,8 +165,8 @@ final class DatasetHolders {
     }
 
     /** Brings the lists up to date, and returns what they rest on. It takes each member's lock. */
-    synchronized Map<Member, Member.Claim> revise() {
-        Map<Member, Member.Claim> claims = new HashMap<>();
+    synchronized Map<Member, SiteClaim> revise() {
+        Map<Member, SiteClaim> claims = new HashMap<>();
         roster.all().forEach(member -> claims.put(member, member.claim()));
         Map<DatasetName, SortedSet<SiteId>> holders = new HashMap<>();
         Set<SiteId> settled = new TreeSet<>(removed);

@@ -43,16 +43,6 @@ final class Member {
 
     private record Inquiry(long askedAt, CompletableFuture<Void> settled) {}
 
-    /**
-     * What the site is known to hold, or to propose.
-     *
-     * @param isFirstHand whether the site has told this leader so
-     */
-    record Claim(Set<DatasetName> datasets, boolean isFirstHand, long proposal, Set<DatasetName> proposed) {}
-
-    /** @param awaited the site that the proposal waits for, if any */
-    private record Decision(long proposal, Optional<SiteId> awaited) {}
-
     private final SiteId site;
     private final AwakeClock clock;
     private final FailureDetector silence;
@@ -90,7 +80,7 @@ final class Member {
     private OptionalLong anchorSentAt = OptionalLong.empty();
 
     private long lastSentAt = Long.MIN_VALUE;
-    private Decision decision = new Decision(0, Optional.empty());
+    private ProposalDecision decision = ProposalDecision.NONE;
 
     /** The revision of the {@link DatasetHolders} that the site has stored, as it has said on this link. */
     private volatile long holdersStored;
@@ -143,10 +133,10 @@ final class Member {
         return !holdsAnyOf(datasets) && datasetsClaimed().anyMatch(datasets::contains);
     }
 
-    synchronized Claim claim() {
+    synchronized SiteClaim claim() {
         PublicationState publication =
                 announcement.map(Announcement::publication).orElse(PublicationState.UNSTATED);
-        return new Claim(
+        return new SiteClaim(
                 datasetsClaimed().collect(Collectors.toSet()),
                 checked,
                 publication.proposal(),
@@ -163,10 +153,10 @@ final class Member {
     }
 
     /** @return whether that is news */
-    synchronized boolean decideProposal(long proposal, Optional<SiteId> awaited) {
-        Decision before = decision;
-        decision = new Decision(proposal, awaited);
-        return !decision.equals(before);
+    synchronized boolean decide(ProposalDecision next) {
+        boolean isNews = !next.equals(decision);
+        decision = next;
+        return isNews;
     }
 
     synchronized boolean isRecorded() {
@@ -266,12 +256,7 @@ final class Member {
     private Wire.Beat.Builder confirming(Wire.Beat.Builder beat) {
         recorded.map(Announcement::publication).ifPresent(durable -> {
             beat.setRecordedPublication(durable.number());
-            if (decision.proposal() == durable.proposal()) {
-                decision.awaited()
-                        .ifPresentOrElse(
-                                holder -> beat.setProposalAwaits(holder.name()),
-                                () -> beat.setRecordedProposal(durable.proposal()));
-            }
+            decision.addTo(beat, durable.proposal());
         });
         return beat;
     }

@@ -3,7 +3,6 @@ package org.larkspur.coordinator.ledger;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -13,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.larkspur.algebra.id.AnalystId;
@@ -38,35 +36,22 @@ public final class Ledger implements Closeable {
     private final Replica replica;
     private final LedgerConfig config;
     private final SiteWitnesses witnesses;
-    private final SitesHeardLock sitesHeard;
+    private final SiteClearance clearance;
     private Thread watcher;
-    private long startedAt;
-    private volatile boolean isCurrent;
     private volatile boolean closed;
     private volatile LeaderTerm leaderTerm;
-    private volatile Supplier<Map<SiteId, Optional<SiteReport>>> reports = Map::of;
-
-    /** As the ledger has them, while this coordinator leads. */
-    private volatile UnheardSites unheard = UnheardSites.NONE;
 
     public Ledger(LedgerConfig config) throws IOException {
         this.config = config;
         witnesses = new SiteWitnesses(config.stateDir());
         replica = new Replica(config);
-        replica.rpc().warnBackupsBy(this::doubtForBackups);
-        sitesHeard = replica.own(new SitesHeardLock(config.stateDir()));
-        witnesses.beforeRefusing(this::retire);
+        clearance = new SiteClearance(replica, config, witnesses);
     }
 
     /** To be called once. Until then this coordinator replicates, but takes up no leader term. */
     public void start(Leadership leadership) {
         replica.expectToServe(() -> leaderTerm != null || awaitsSites());
-        replica.recoveryGuard().beginNoLogYet();
-        reports = leadership::reports;
-        replica.rpc()
-                .giveWayOnlyIf(term ->
-                        SiteWitnesses.showReplaced(table(), term, reports.get().values()));
-        startedAt = System.nanoTime();
+        clearance.start(leadership::reports);
         watcher = FatalErrors.essential("ledger-watch").start(() -> watch(leadership));
     }
 
@@ -101,7 +86,7 @@ public final class Ledger implements Closeable {
 
     /** Whether the site has yet to tell this leader that it has seen no later ledger. */
     public boolean awaitsWordOf(SiteId site) {
-        return unheard.includes(site);
+        return clearance.awaitsWordOf(site);
     }
 
     /**
@@ -112,11 +97,7 @@ public final class Ledger implements Closeable {
     public Optional<Job> jobForClient(JobId id, Predicate<Job> isVisible) {
         Optional<Job> job = job(id).filter(isVisible);
         if (job.isEmpty()) {
-            List<String> awaited = reports.get().keySet().stream()
-                    .filter(this::awaitsWordOf)
-                    .map(SiteId::name)
-                    .sorted()
-                    .toList();
+            List<String> awaited = clearance.sitesAwaited();
             if (!awaited.isEmpty()) {
                 throw new MayLackJobs(awaited);
             }
@@ -286,14 +267,14 @@ public final class Ledger implements Closeable {
         while (!closed) {
             try {
                 Thread.sleep(WATCH_PERIOD);
-                replica.checkRecoveryGuard();
-                prepareFirstElection();
+                // First, since peers that have changed their id already do not count for the guard.
                 replica.idChanges().follow();
+                replica.checkRecoveryGuard();
+                clearance.prepareFirstElection();
                 if (replica.info().isLeaderReady() && !replica.machine().shouldLetAnotherLead()) {
                     hold(leadership);
-                } else if (followsALeaderThatServes()) {
-                    isCurrent = true;
-                    witnesses.open();
+                } else {
+                    clearance.takeTheLeadersWord();
                 }
             } catch (InterruptedException _) {
                 return;
@@ -306,128 +287,8 @@ public final class Ledger implements Closeable {
         }
     }
 
-    /** Logs rank by term, so one that is empty by mistake must gain none. */
-    private void prepareFirstElection() throws IOException {
-        RecoveryGuard guard = replica.recoveryGuard();
-        if (!config.isAlone() && replica.hasCaughtUp() && guard.holdsBack()) {
-            witnesses.requireNoEarlierLedger(reports.get());
-            guard.allowNewLog();
-        }
-    }
-
-    /** A ledger that a site has refused leaves its id to the newer disks, which then count it as empty. */
-    private void retire() throws IOException {
-        if (config.isAlone()
-                || !replica.info().isLeaderReady()
-                || replica.id().current().retired()) {
-            return;
-        }
-        try {
-            replica.idChanges().make(true);
-        } catch (ExecutionException e) {
-            throw new IOException("the ledger could not be retired", e);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException();
-        }
-    }
-
-    /** @return false if the ledger is known to lack jobs, and goes on by the operator's consent */
-    private boolean requireUnretired() throws IOException {
-        if (replica.id().current().retired()) {
-            witnesses.requireConsent();
-            return false;
-        }
-        return isCurrent || !replica.id().hasDisplacedAnother();
-    }
-
-    private boolean isNew() {
-        return table().term() == 0 && valuesWithPrefix(HistoryLoss.KEY).isEmpty();
-    }
-
-    /** @return false if the ledger may lack jobs, and goes on by the operator's consent */
-    private boolean requireWordOfSites() throws IOException, ExecutionException, InterruptedException {
-        Map<SiteId, Optional<SiteReport>> said = reports.get();
-        if (isNew()) {
-            witnesses.requireNoEarlierLedger(said);
-            return true;
-        }
-        LastBeginning last = LastBeginning.in(table());
-        if (replica.foundItsReceipt() || last.raftTerm() == 0) {
-            witnesses.waitOnlyBrieflyFrom(startedAt);
-        }
-        unheard = UnheardSites.in(table());
-        if (!isCurrent && !replica.isKnownCurrent()) {
-            if (!witnesses.requireCurrent(table().progress(), last, said, System.nanoTime())) {
-                return false;
-            }
-            // Before the next term begins, after which no site would seem to be ahead.
-            store(unheard.and(said, table().progress(), last));
-        }
-        store(unheard.after(said));
-        return witnesses.requireNoneAhead(unheard.ahead());
-    }
-
-    private UnheardSites stillUnheard() {
-        UnheardSites stored = unheard;
-        return stored.questions().isEmpty() ? stored : stored.after(reports.get());
-    }
-
-    private void store(UnheardSites next) throws IOException, ExecutionException, InterruptedException {
-        if (!next.equals(unheard)) {
-            replica.append(new LedgerEntry(table().term(), next.put(), Map.of()))
-                    .get();
-            unheard = next;
-        }
-    }
-
-    /** One that is ahead ends the term, and keeps the next from beginning. */
-    private void hearLateSites(LeaderTerm held) throws IOException, ExecutionException, InterruptedException {
-        UnheardSites next = stillUnheard();
-        if (!next.ahead().isEmpty()) {
-            held.end();
-        } else {
-            store(next);
-        }
-    }
-
-    /** Why no backup may count on this coordinator's word that it has all that was acknowledged. */
-    private Optional<Backup.Doubt> doubtForBackups() throws IOException {
-        if (SiteWitnesses.haveRefused(config.stateDir())) {
-            return Optional.of(Backup.Doubt.REFUSED);
-        }
-        return hasHeardAllSites(UnheardSites.in(table())) ? Optional.empty() : Optional.of(Backup.Doubt.SITES_UNHEARD);
-    }
-
-    private boolean hasHeardAllSites(UnheardSites stored) {
-        return isCurrent
-                && (stored.questions().isEmpty()
-                        || !stored.includesAnyOf(reports.get().keySet()));
-    }
-
-    private void tellBackups() throws IOException {
-        if (config.isAlone() && hasHeardAllSites(unheard)) {
-            sitesHeard.hold();
-        } else {
-            sitesHeard.close();
-        }
-    }
-
-    /** That leader has had the sites' word. */
-    private boolean followsALeaderThatServes() {
-        DivisionInfo raft = replica.info();
-        return raft.isFollower()
-                && raft.getLeaderId() != null
-                && LastBeginning.in(table()).raftTerm() == raft.getCurrentTerm();
-    }
-
     private void hold(Leadership leadership) throws IOException, ExecutionException, InterruptedException {
-        replica.idChanges().finish();
-        boolean isRestored = LastBeginning.in(table()).lossMillis() > 0;
-        boolean isWhole = requireWordOfSites() && (isRestored || requireUnretired());
-        if (!isWhole || isRestored || (!isCurrent && witnesses.hasConsent())) {
-            replica.idChanges().make(false);
-        }
+        boolean isWhole = clearance.require();
         long raftTerm = replica.info().getCurrentTerm();
         // Terms must grow even if the log is lost. The high-water mark ensures that, and the clock if the mark is lost
         // too.
@@ -435,22 +296,16 @@ public final class Ledger implements Closeable {
         long term = replica.append(new LedgerEntry(0, new Command.Inaugurate(leastTerm), Map.of()))
                 .get();
         mark().led(term);
-        LeaderTerm held = new LeaderTerm(
-                replica, term, config.isAlone(), () -> !stillUnheard().ahead().isEmpty());
+        LeaderTerm held = new LeaderTerm(replica, term, config.isAlone(), clearance::isOutOfDate);
         LOG.info("leading, in term {}", term);
         try {
             if (!isWhole) {
                 LOG.error("going on without any later jobs, on the operator's word");
-                unheard = UnheardSites.NONE;
-                held.commit(HistoryLoss.next(table()), Map.of());
-                held.commit(unheard.put(), Map.of());
             }
-            isCurrent = true;
-            replica.takeAsCurrent();
+            clearance.begin(held, isWhole);
             held.startComparison();
             var _ = held.submit(HistoryLoss.asKnownTo(table()));
             var _ = held.submit(new Command.Put(LastBeginning.KEY, new LastBeginning(raftTerm, 0).encode()));
-            tellBackups();
             leadership.lead(held);
             leaderTerm = held;
             witnesses.open();
@@ -466,8 +321,7 @@ public final class Ledger implements Closeable {
                     witnesses.open();
                 }
                 held.keepTime(System.nanoTime());
-                hearLateSites(held);
-                tellBackups();
+                clearance.hearLateSites(held);
             }
         } finally {
             leaderTerm = null;

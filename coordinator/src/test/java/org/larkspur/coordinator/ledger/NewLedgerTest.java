@@ -200,7 +200,14 @@ class NewLedgerTest {
                     assertThat(LedgerId.storedIn(copy)).contains(id);
                 }
             }
+
+            // As after a crash between applying the change and storing the id.
+            node.stop();
+            LedgerId.FIRST.storeIn(node.markDir);
+            LedgerId.FIRST.storeIn(LedgerFolder.in(node.stateDir).root());
+            node.start();
             LostDiskTest.awaitServed(node, cluster.leader().ada().complete(2, 1));
+            assertThat(node.ledger.replica().id().current()).isEqualTo(id);
         }
     }
 
