@@ -13,7 +13,6 @@ import java.sql.Statement;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -23,7 +22,7 @@ import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
 
-/** What Arrow, pandas and Spark note in a Parquet file because its own types cannot say it: durations, periods, and keys that are a range. */
+/** What Arrow, pandas and Spark note in a Parquet file because its own types cannot say it: durations and periods. */
 final class FrameMetadata {
     private static final ObjectMapper JSON = JsonMapper.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
@@ -43,18 +42,15 @@ final class FrameMetadata {
     }
 
     private final Map<String, Meaning> meanings = new HashMap<>();
-    private final Map<String, String> ranges = new HashMap<>();
     private final Set<String> timedeltas = new HashSet<>();
     private final Set<String> years = new HashSet<>();
 
     FrameMetadata(Statement statement, String literal) throws SQLException, ImportException {
-        try (ResultSet notes =
-                statement.executeQuery("SELECT decode(key), decode(value), (SELECT num_rows FROM parquet_file_metadata("
-                        + literal + ")) FROM parquet_kv_metadata(" + literal
-                        + ") WHERE key IN ('ARROW:schema', 'pandas', 'org.apache.spark.sql.parquet.row.metadata')")) {
+        try (ResultSet notes = statement.executeQuery("SELECT decode(key), decode(value) FROM parquet_kv_metadata("
+                + literal + ") WHERE key IN ('ARROW:schema', 'pandas', 'org.apache.spark.sql.parquet.row.metadata')")) {
             while (notes.next()) {
                 if (notes.getString(1).equals("pandas")) {
-                    readPandas(JSON.readTree(notes.getString(2)), notes.getLong(3));
+                    readPandas(JSON.readTree(notes.getString(2)));
                 } else if (notes.getString(1).startsWith("org.apache.spark")) {
                     readSpark(JSON.readTree(notes.getString(2)));
                 } else {
@@ -80,34 +76,10 @@ final class FrameMetadata {
                 .filter(_ -> type.equals("INTEGER") && years.contains(column));
     }
 
-    /** In SQL, if the frame's index is the key, and pandas stored only its start and its step. */
-    Optional<String> key(ColumnNames names) {
-        return ranges.keySet().stream()
-                .filter(name -> names.match(List.of(name)).contains(RowSource.KEY))
-                .map(ranges::get)
-                .findFirst();
-    }
-
-    /** Arrow keeps the note when it slices or partitions a frame. Like pandas, this ignores a range that is not as long as the file. */
-    private void readPandas(JsonNode notes, long rows) {
+    private void readPandas(JsonNode notes) {
         for (JsonNode column : notes.path("columns")) {
             if (column.path("numpy_type").asText().startsWith("timedelta64")) {
                 timedeltas.add(column.path("field_name").asText());
-            }
-        }
-        for (JsonNode index : notes.path("index_columns")) {
-            if (index.path("kind").asText().equals("range")
-                    && rows
-                            == Math.max(
-                                    0,
-                                    Math.ceilDiv(
-                                            index.path("stop").asLong()
-                                                    - index.path("start").asLong(),
-                                            index.path("step").asLong()))) {
-                ranges.put(
-                        index.path("name").asText(),
-                        "(" + index.path("start").asLong() + " + (row_number() OVER () - 1) * "
-                                + index.path("step").asLong() + ")");
             }
         }
     }

@@ -43,7 +43,7 @@ final class TableImporter {
             }
             if (losesKeys(parts.get(i))) {
                 throw new ImportException(
-                                "it has no column 'key', unlike the version being served, so its joins would fail. To do without keys, publish it under another name")
+                                "it has no column 'key', unlike the version being served, so its joins would fail. If the key is a pandas index, write it with index=True. To do without keys, publish it under another name")
                         .in(origins.get(i).source());
             }
         }
@@ -177,6 +177,6 @@ final class TableImporter {
 
     private static ImportException duplicateKey() {
         return new ImportException(
-                "column 'key' has a duplicate: two rows have the same key (KEY_MISMATCH). A dataset that is never joined may leave the column out");
+                "column 'key' has a duplicate: two rows have the same key (KEY_MISMATCH). A dataset that is never joined or appended to may leave the column out");
     }
 }
