@@ -40,8 +40,13 @@ final class OnePerBorrower implements RowSource {
     }
 
     @Override
-    public Map<String, String> currencies() throws IOException {
-        return rows.currencies();
+    public Map<String, String> currencies(String ofSite) throws IOException {
+        return rows.currencies(ofSite);
+    }
+
+    @Override
+    public void requireKinds() throws IOException {
+        rows.requireKinds();
     }
 
     @Override

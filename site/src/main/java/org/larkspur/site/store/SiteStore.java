@@ -167,19 +167,11 @@ public final class SiteStore implements AutoCloseable {
         this.files = new VersionFiles(settings);
         this.missed = new MissedPublication(files, settings.archiveFolder());
         this.archive = new VersionArchive(settings.archiveFolder(), files);
-        this.importer = new TableImporter(directory, archive, settings.keyDigestSecret(), this::isLinked);
+        this.importer = new TableImporter(directory, archive, settings);
         this.linking = new Linking(settings, directory, importer, versions, this::publishLinks, ledger::announce);
         this.restorer = new TableRestorer(directory, archive, importer, settings.keyDigestSecret());
         this.appender = new TableAppender(directory, archive, importer, restorer, settings.keyDigestSecret());
         this.recorder = new VersionRecorder(settings, directory, archive, restorer, versions, files, missed);
-    }
-
-    /** A dataset that has been linked stays so, since its own rows could be subtracted from the linked ones. */
-    private boolean isLinked(DatasetName dataset) {
-        return settings.isLinked().test(dataset)
-                || archive.publications().stream()
-                        .anyMatch(
-                                version -> !LinkedRange.allOf(version, dataset).isEmpty());
     }
 
     public Linking linking() {

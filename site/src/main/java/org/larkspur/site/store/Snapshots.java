@@ -56,7 +56,7 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
                 settings.site(),
                 name,
                 directory.table(part.table()),
-                part.currencies(),
+                new UnitsRule(settings, directory).of(part),
                 beginnings,
                 new BatchRule(settings, directory, restorer).historyOf(part, publication));
     }

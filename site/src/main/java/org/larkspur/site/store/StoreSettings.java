@@ -18,7 +18,8 @@ import org.larkspur.algebra.id.SiteId;
  * @param grace how long all versions stay after a start, so that the jobs that had pinned them can pin them again
  * @param logFolders those of the boundary log, where the number of the last publication is noted too
  * @param needsApprovals whether the policy, as it stands, admits only some scripts
- * @param trial whether it takes an export without a control total
+ * @param currency that of its amounts, or empty
+ * @param trial whether it takes an export without a control total, a currency or stated kinds
  * @param isLinked whether the policy, as it stands, names a dataset under {@code links}
  */
 public record StoreSettings(
@@ -31,6 +32,7 @@ public record StoreSettings(
         Duration grace,
         List<Path> logFolders,
         BooleanSupplier needsApprovals,
+        String currency,
         boolean trial,
         Predicate<DatasetName> isLinked) {
     /** For a store that links nothing. */
@@ -44,6 +46,7 @@ public record StoreSettings(
             Duration grace,
             List<Path> logFolders,
             BooleanSupplier needsApprovals,
+            String currency,
             boolean trial) {
         this(
                 site,
@@ -55,6 +58,7 @@ public record StoreSettings(
                 grace,
                 logFolders,
                 needsApprovals,
+                currency,
                 trial,
                 _ -> false);
     }
@@ -68,6 +72,17 @@ public record StoreSettings(
             Secret siteSecret,
             IntSupplier threshold,
             Duration grace) {
-        this(site, folder, archiveFolder, keyDigestSecret, siteSecret, threshold, grace, List.of(), () -> false, true);
+        this(
+                site,
+                folder,
+                archiveFolder,
+                keyDigestSecret,
+                siteSecret,
+                threshold,
+                grace,
+                List.of(),
+                () -> false,
+                "",
+                true);
     }
 }

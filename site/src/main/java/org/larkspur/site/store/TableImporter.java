@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.ingest.ImportException;
@@ -20,16 +19,18 @@ import org.larkspur.site.store.Publication.Part;
 final class TableImporter {
     private final TableDirectory directory;
     private final VersionArchive archive;
-    private final Secret keySecret;
-    private final Predicate<DatasetName> isLinked;
+    private final StoreSettings settings;
 
     private record Origin(DatasetName dataset, Path source, String schema, TableDraft draft) {}
 
-    TableImporter(TableDirectory directory, VersionArchive archive, Secret keySecret, Predicate<DatasetName> isLinked) {
-        this.isLinked = isLinked;
+    TableImporter(TableDirectory directory, VersionArchive archive, StoreSettings settings) {
         this.directory = directory;
         this.archive = archive;
-        this.keySecret = keySecret;
+        this.settings = settings;
+    }
+
+    UnitsRule units() {
+        return new UnitsRule(settings, directory);
     }
 
     /** A dataset with a duplicate key is taken in, so that the site can start. An append checks the keys itself. */
@@ -59,7 +60,7 @@ final class TableImporter {
         for (Map.Entry<DatasetName, RowSource> dataset : datasets.entrySet()) {
             TableDraft draft = directory.newDraft();
             try {
-                TableId table = TableWriter.write(dataset.getValue(), draft, keySecret);
+                TableId table = TableWriter.write(dataset.getValue(), draft, settings.keyDigestSecret());
                 install(draft, table, SegmentList.EMPTY);
                 parts.add(new Part(dataset.getKey(), table, "", Map.of()));
                 if (hasDuplicateKey(parts.getLast())) {
@@ -78,7 +79,7 @@ final class TableImporter {
         if (file.isPresent()) {
             SchemaFile recorded = SchemaFile.read(archive.schema(part.schema()), SchemaFile.NONE);
             Origin origin = originOf(part.dataset(), file.get(), recorded);
-            TableId table = draft(List.of(origin)).getFirst().table();
+            TableId table = draft(List.of(origin), false).getFirst().table();
             if (table.equals(part.table())) {
                 install(origin.draft(), table, SegmentList.EMPTY);
             } else {
@@ -115,7 +116,8 @@ final class TableImporter {
     }
 
     private List<Part> read(List<Origin> origins, boolean forgetsAbsent) throws IOException {
-        List<ImportProcess.Written> tables = draft(origins);
+        units().requireStated();
+        List<ImportProcess.Written> tables = draft(origins, !settings.trial());
         List<Part> parts = new ArrayList<>();
         for (int i = 0; i < tables.size(); i++) {
             Origin origin = origins.get(i);
@@ -133,13 +135,21 @@ final class TableImporter {
         return parts;
     }
 
-    private List<ImportProcess.Written> draft(List<Origin> origins) throws IOException {
+    private List<ImportProcess.Written> draft(List<Origin> origins, boolean needsKinds) throws IOException {
         List<ImportProcess.Task> tasks = new ArrayList<>();
         for (Origin origin : origins) {
             tasks.add(new ImportProcess.Task(
-                    origin.source(), archive.schema(origin.schema()), origin.draft(), isLinked.test(origin.dataset())));
+                    origin.source(), archive.schema(origin.schema()), origin.draft(), isLinked(origin.dataset())));
         }
-        return ImportProcess.run(tasks, directory.draftFolder(), keySecret);
+        return ImportProcess.run(tasks, directory.draftFolder(), settings, needsKinds);
+    }
+
+    /** A dataset that has been linked stays so, since its own rows could be subtracted from the linked ones. */
+    private boolean isLinked(DatasetName dataset) {
+        return settings.isLinked().test(dataset)
+                || archive.publications().stream()
+                        .anyMatch(
+                                version -> !LinkedRange.allOf(version, dataset).isEmpty());
     }
 
     /** @param shared the table's segments that are in place already, and not in the draft */

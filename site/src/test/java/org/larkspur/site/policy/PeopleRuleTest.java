@@ -123,6 +123,7 @@ class PeopleRuleTest {
                         Duration.ZERO,
                         List.of(),
                         () -> true,
+                        "",
                         true),
                 Map.of(BUREAU, Borrowers.rows(people, ofPerson)));
     }

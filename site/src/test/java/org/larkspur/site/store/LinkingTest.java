@@ -245,6 +245,7 @@ class LinkingTest {
                         plain.grace(),
                         List.of(),
                         () -> false,
+                        "",
                         true,
                         BUREAU::equals),
                 export("first", KNOWN));
