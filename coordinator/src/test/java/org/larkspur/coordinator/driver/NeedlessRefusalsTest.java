@@ -39,7 +39,7 @@ class NeedlessRefusalsTest {
                 "X = read('X'); Z = read('Z')\n");
 
         gaps.assertRight("W = replace(target = cbind(X, Z), pattern = NaN, replacement = 0.5); B = t(W) %*% W");
-        gaps.assertRight("J = cbind(Z[, 1:4], X, Z[, 5:12]); B = cov(ifelse(is.nan(J), t(seq(1, 15)) / 8, J))");
+        gaps.assertRight("J = cbind(Z[, 1:4], X, Z[, 5:12]); B = cor(ifelse(is.nan(J), t(seq(1, 15)) / 8, J))");
         gaps.assertRight("""
                 W = X
                 for (j in 1:12) { W = cbind(W, replace(target = Z[, j], pattern = NaN, replacement = j)) }
