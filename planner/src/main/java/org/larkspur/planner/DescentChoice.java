@@ -28,8 +28,10 @@ public record DescentChoice(int line, Estimate stepped, Estimate predicted, Loop
             LogisticReader reader = new LogisticReader();
             for (PlanNode.Result result : loop.inputs()) {
                 long turns = plan.at(result.aggregate().origin()).times();
-                Optional<LogisticAggregate> gradient =
-                        reader.read(result.aggregate().written()).filter(LogisticAggregate::isGradientOfColumns);
+                Optional<LogisticAggregate> gradient = reader.read(
+                                result.aggregate().written())
+                        .filter(found -> found.isGradientOfColumns()
+                                && result.aggregate().joined().isEmpty());
                 if (gradient.isPresent() && (insisted || turns >= FEWEST_TURNS)) {
                     Estimate predicted = without(plan, loop, turns)
                             .plus(costs.ofPrediction(gradient.get().model().design(), turns));

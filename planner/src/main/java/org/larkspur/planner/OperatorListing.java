@@ -169,6 +169,11 @@ final class OperatorListing {
                                 .toList());
                 yield made;
             }
+            case PlanNode.JoinedPass pass -> {
+                long times = timesOf(pass.fragment(), aggregate);
+                List<Row> steps = listRows(aggregate.written().roots(), line, times);
+                yield add(pass, line, "joined sum", shapeOf(pass.fragment()), steps, times);
+            }
             case PlanNode.Multiply _, PlanNode.Contract _ -> {
                 Fragment written = aggregate.written();
                 List<Row> made = add(

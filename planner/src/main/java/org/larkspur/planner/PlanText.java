@@ -40,7 +40,14 @@ final class PlanText {
         text.append('\n')
                 .append(PRICES.formatted("", "round trips", "from sites", "to sites", "passes", "memory", "seconds"));
         text.append(price("this plan", estimate));
-        if (estimate.maskedBytes() > 0) {
+        if (plan.roots().stream().flatMap(PlanNode::subtree).anyMatch(PlanNode.JoinedPass.class::isInstance)) {
+            text.append(String.format(
+                    Locale.ROOT,
+                    "%nIts joined sums send %s under masks, between the sites and their dealers, and take %.2f s on the busiest link.%n",
+                    new ByteSize(estimate.maskedBytes()),
+                    estimate.maskedSeconds()));
+            text.append("That includes the accuracy check's first runs. A close call doubles it, or more.\n");
+        } else if (estimate.maskedBytes() > 0) {
             text.append(String.format(
                     Locale.ROOT,
                     "%nIt first builds masked products: %s between the sites, and %.2f s on the busiest link.%n",

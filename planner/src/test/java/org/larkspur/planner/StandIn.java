@@ -45,8 +45,8 @@ final class StandIn {
         holdings.add(holding("partner-1", "bureau", 40, ROWS));
         Map<SiteId, MaskedTerms> optIns = new HashMap<>();
         if (optedIn) {
-            holdings.forEach(
-                    holding -> optIns.put(holding.site(), new MaskedTerms(Set.of("*"), holding.rows() == ROWS, 50)));
+            holdings.forEach(holding ->
+                    optIns.put(holding.site(), new MaskedTerms(Set.of("*"), holding.rows() == ROWS, 50, Set.of())));
         }
         return new Catalog(holdings, optIns);
     }

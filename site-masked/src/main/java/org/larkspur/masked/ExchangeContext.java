@@ -10,5 +10,6 @@ record ExchangeContext(
         PeerConnector connector,
         CpuThrottle throttle,
         DealerOrders tickets,
+        TicketStore streams,
         ServedRanges served,
         AwakeClock clock) {}

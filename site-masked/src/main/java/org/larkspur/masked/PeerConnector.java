@@ -44,6 +44,7 @@ final class PeerConnector implements AutoCloseable {
     private final SSLContext tls;
     private final Map<SiteId, InetSocketAddress> partners;
     private final PolicyFile policy;
+    private final Optional<DealerService> dealing;
     private final Optional<ServerSocket> port;
     private final EvictableCallers pending = new EvictableCallers(MOST_HANDSHAKES);
 
@@ -52,7 +53,9 @@ final class PeerConnector implements AutoCloseable {
 
     private final Map<CallKey, Call> unclaimed = new HashMap<>();
 
-    PeerConnector(MaskedExchange.Site site, AwakeClock clock) throws IOException {
+    /** @param dealing present if this site is a dealer */
+    PeerConnector(MaskedExchange.Site site, AwakeClock clock, Optional<DealerService> dealing) throws IOException {
+        this.dealing = dealing;
         this.clock = clock;
         SiteId self = site.id();
         this.tls = site.credentials().sslContext();
@@ -103,6 +106,7 @@ final class PeerConnector implements AutoCloseable {
     @Override
     public void close() {
         port.ifPresent(PeerConnector::closeQuietly);
+        dealing.ifPresent(DealerService::close);
     }
 
     static void closeQuietly(Closeable socket) {
@@ -168,6 +172,9 @@ final class PeerConnector implements AutoCloseable {
             Call call =
                     new Call(connection, connection.readFrame(PeerWire.OptIn.getDefaultInstance(), MOST_OPT_IN_BYTES));
             socket.setSoTimeout(0);
+            if (call.optIn().hasDealerCall()) {
+                return dealing.isPresent() && dealing.get().answer(connection, call.optIn());
+            }
             return hold(new CallKey(connection.peer(), call.optIn().getStamp()), call);
         } finally {
             calls.release();

@@ -1,5 +1,6 @@
 package org.larkspur.masked;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.util.List;
@@ -17,6 +18,8 @@ import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.masked.Bits;
+import org.larkspur.protocol.masked.Masks;
+import org.larkspur.protocol.masked.SharedSeed;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.Logged;
 import org.larkspur.site.boundary.Purpose;
@@ -79,6 +82,16 @@ final class PeerSession implements JointGate.Peer {
         });
     }
 
+    /** Answers the peer's opt-in with half of a seed, and hears the other half. */
+    SharedSeed agreeSeed() throws IOException, InterruptedException {
+        ByteString mine = Masks.freshSeed();
+        tell(
+                Release.PEERS_OPT_IN,
+                PeerWire.Acceptance.newBuilder().setSeed(mine).build());
+        ByteString theirs = hear(PeerWire.Acceptance.getDefaultInstance()).getSeed();
+        return calls ? new SharedSeed(mine, theirs) : new SharedSeed(theirs, mine);
+    }
+
     /** No keep-alive follows the last message. One that met a closed socket would reset it, with that message unread. */
     void finish() throws IOException, InterruptedException {
         synchronized (this) {
@@ -106,10 +119,9 @@ final class PeerSession implements JointGate.Peer {
     }
 
     @Override
-    public PeerWire.Outline swap(PeerWire.Outline own, long cells, OptionalLong minRows)
+    public <M extends Message> M swap(String what, M own, long cells, OptionalLong minRows)
             throws IOException, InterruptedException {
-        return inTurn(
-                record(Release.Kind.AGGREGATE, "outline", cells, minRows, PeerConnection.frame(own)), () -> hear(own));
+        return inTurn(record(Release.Kind.AGGREGATE, what, cells, minRows, PeerConnection.frame(own)), () -> hear(own));
     }
 
     /** The bits of which each site has a share. They must be masked. */
@@ -137,8 +149,11 @@ final class PeerSession implements JointGate.Peer {
 
     /** Does not wait for the disk, so the next block can be masked meanwhile. */
     CompletableFuture<Logged> record(String what, RingMatrix masked) {
-        long cells = (long) masked.rows() * masked.cols();
-        return record(Release.Kind.MASKED, what, cells, OptionalLong.empty(), masked.toBytes());
+        return record(what, (long) masked.rows() * masked.cols(), masked.toBytes());
+    }
+
+    CompletableFuture<Logged> record(String what, long cells, byte[] masked) {
+        return record(Release.Kind.MASKED, what, cells, OptionalLong.empty(), masked);
     }
 
     void send(CompletableFuture<Logged> recorded) throws IOException, InterruptedException {

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.joint.Aspects;
+import org.larkspur.gate.joint.JointGate;
 import org.larkspur.gate.joint.RowSubset;
 import org.larkspur.gate.joint.UncertainOverlaps;
 import org.larkspur.kernels.ring.RingMatrix;
@@ -36,15 +37,26 @@ final class SecretCount {
     private final UncertainOverlaps doubts;
     private final DealerRandomness supplies;
 
-    SecretCount(ExchangeContext here, PeerSession peer, UncertainOverlaps doubts, Wire.Deal deal) {
+    private SecretCount(ExchangeContext here, PeerSession peer, UncertainOverlaps doubts, Wire.Deal deal) {
         this.here = here;
         this.peer = peer;
         this.doubts = doubts;
         this.supplies = new DealerRandomness(doubts.order(deal.getRows()), deal.getSupplies());
     }
 
+    static JointGate.Counting with(ExchangeContext here, Meeting.Peer peer, Wire.Deal deal) {
+        return (doubts, aspects, sets) -> {
+            SecretCount count = new SecretCount(here, peer.session(), doubts, deal);
+            Optional<Wire.Order> order = count.lacking();
+            if (order.isEmpty()) {
+                count.settle(aspects, sets, peer.seed().masks("count", 0));
+            }
+            return order;
+        };
+    }
+
     /** What this site must ask of the dealer, unless both have been sent what they last asked for. */
-    Optional<Wire.Order> lacking() throws IOException, InterruptedException {
+    private Optional<Wire.Order> lacking() throws IOException, InterruptedException {
         Wire.Order filled = supplies.dealt().getOrder();
         boolean supplied = supplies.order().isFor(filled) && here.tickets().redeem(filled.getTicket());
         PeerWire.Readiness own =
@@ -59,7 +71,7 @@ final class SecretCount {
      * @param secret a stream that the two sites share and the dealer lacks
      * @throws Declined if two sets share a few rows, or the dealer has cheated
      */
-    void settle(Aspects aspects, List<RowSubset> sets, Masks secret) throws IOException, InterruptedException {
+    private void settle(Aspects aspects, List<RowSubset> sets, Masks secret) throws IOException, InterruptedException {
         SecretCountShape order = supplies.order();
         Bits random = secret.bits(order.callerSets());
         long[] coefficients = new long[order.callerSets()];

@@ -1,6 +1,7 @@
 package org.larkspur.masked;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.larkspur.algebra.fragment.Refusal;
@@ -15,7 +16,7 @@ final class StallDetector {
     /** No limit on a try or a pass, but on the time between two blocks of rows or two messages. */
     private static final Duration LONGEST = Duration.ofMinutes(10);
 
-    /** @param transfers the reads and writes on the try's connection, apart from keep-alives */
+    /** @param transfers the reads and writes on the try's connections, apart from keep-alives */
     private record Progress(long scannedBytes, long rowsRead, long transfers) {}
 
     private final AtomicLong rowsRead = new AtomicLong();
@@ -60,9 +61,12 @@ final class StallDetector {
      *
      * @param scannedBytes for any job while the try's own pass may be waiting its turn, and otherwise zero
      */
-    boolean isStuck(PeerConnection line, long scannedBytes) {
-        Progress now = new Progress(scannedBytes, rowsRead.get(), line.transfers());
-        if (line.waitsForPeer() || !now.equals(last)) {
+    boolean isStuck(List<PeerConnection> lines, long scannedBytes) {
+        Progress now = new Progress(
+                scannedBytes,
+                rowsRead.get(),
+                lines.stream().mapToLong(PeerConnection::transfers).sum());
+        if (lines.stream().anyMatch(PeerConnection::waitsForPeer) || !now.equals(last)) {
             last = now;
             movedAt = clock.nanos();
         }

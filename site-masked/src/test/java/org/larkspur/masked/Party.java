@@ -51,6 +51,7 @@ import org.larkspur.site.store.StoreSettings;
 final class Party implements AutoCloseable {
     static final DatasetName DATA = new DatasetName("data");
     static final AnalystId ADA = new AnalystId("ada");
+    static final SiteId DEALER = new SiteId("dealer");
     private static final String OTHER_JOB = "other-";
 
     final SiteId id;
@@ -102,6 +103,7 @@ final class Party implements AutoCloseable {
                 new MaskedExchange.Site(
                         credentials,
                         partners,
+                        Set.of(DEALER),
                         root.resolve("marks"),
                         store,
                         evaluator,
@@ -112,7 +114,7 @@ final class Party implements AutoCloseable {
     }
 
     void exchangeWith(String... peers) throws IOException {
-        adopt(SitePolicy.OPEN.withMaskedJoins(Set.of(peers)));
+        adopt(SitePolicy.OPEN.withMaskedJoins(Set.of(peers), Set.of("*")));
     }
 
     void adopt(SitePolicy policy) throws IOException {

@@ -152,7 +152,7 @@ class SecretCountTest {
 
     @Test
     void underApprovalsAPartnersFlagNeedsEnoughRowsOfTheLastBatch() throws Exception {
-        lender.adopt(SitePolicy.OPEN.withMaskedJoins(Set.of("*")).withScripts(Set.of()));
+        lender.adopt(SitePolicy.OPEN.withMaskedJoins(Set.of("*"), Set.of()).withScripts(Set.of()));
         lender.bring(DENSE, ONE);
         partner.bring(between(1500, 2050), ONE);
         assertThat(build().replies()).hasOnlyElementsOfType(Wire.Share.class);
@@ -163,7 +163,7 @@ class SecretCountTest {
 
     @Test
     void underApprovalsAPartnersFlagNeedsEnoughRowsSinceEachVersion() throws Exception {
-        lender.adopt(SitePolicy.OPEN.withMaskedJoins(Set.of("*")).withScripts(Set.of()));
+        lender.adopt(SitePolicy.OPEN.withMaskedJoins(Set.of("*"), Set.of()).withScripts(Set.of()));
         lender.bring(DENSE, ONE);
         partner.bring(between(500, 1001), ONE);
 
@@ -175,7 +175,7 @@ class SecretCountTest {
     void underApprovalsAPartnersFlagNeedsEnoughRowsInEachSegment() throws Exception {
         Set<String> all = Set.of("*");
         Map<String, Map<String, List<String>>> cuts = Map.of("data", Map.of("c0", List.of("2300", "2600")));
-        lender.adopt(new SitePolicy(50, all, all, Set.of(), all, cuts, Set.of(), Map.of(), Map.of(), 0, 2));
+        lender.adopt(new SitePolicy(50, all, all, Set.of(), all, Set.of(), cuts, Set.of(), Map.of(), Map.of(), 0, 2));
         lender.bring(DENSE, ONE, zip(NUMBER, BinaryOp.GREATER_OR_EQUAL, 2300));
         partner.bring(between(2550, 2800), ONE);
         assertThat(build().replies()).hasOnlyElementsOfType(Wire.Share.class);
@@ -187,7 +187,8 @@ class SecretCountTest {
     @Test
     void underApprovalsAPartnersFlagNeedsEnoughRowsInEachFold() throws Exception {
         Set<String> all = Set.of("*");
-        lender.adopt(new SitePolicy(50, all, all, Set.of(), all, Map.of(), Set.of(7L), Map.of(), Map.of(), 0, 2));
+        lender.adopt(
+                new SitePolicy(50, all, all, Set.of(), all, Set.of(), Map.of(), Set.of(7L), Map.of(), Map.of(), 0, 2));
         lender.bring(DENSE, ONE, zip(RowExpr.of(new RowOp.RandomFold(4, 7), List.of(NUMBER)), BinaryOp.NOT_EQUAL, 1));
         partner.bring(between(2500, 3000), ONE);
         assertThat(build().replies()).hasOnlyElementsOfType(Wire.Share.class);

@@ -58,8 +58,11 @@ public record SiteConfig(
     /** @param name must be the name in the coordinator's certificate */
     public record Coordinator(String name, String host, int port) {}
 
-    /** @param name must be the name in the partner's certificate */
-    public record Partner(String name, String host, int port) {}
+    /**
+     * @param name must be the name in the partner's certificate
+     * @param deals whether it is a dealer of joined sums
+     */
+    public record Partner(String name, String host, int port, boolean deals) {}
 
     public record Http(String host, int port) {}
 
@@ -83,7 +86,10 @@ public record SiteConfig(
     }
 
     public static SiteConfig read(Path file) throws IOException {
-        return JsonFile.read(file, SiteConfig.class, Map.of("disk_share", 1, "boundary_log_archives", List.of()));
+        return JsonFile.read(
+                file,
+                SiteConfig.class,
+                Map.of("partners[].deals", false, "disk_share", 1, "boundary_log_archives", List.of()));
     }
 
     public void write(Path file) throws IOException {
@@ -93,6 +99,12 @@ public record SiteConfig(
     @JsonIgnore
     public SiteId site() {
         return new SiteId(name);
+    }
+
+    /** A dealer reads no files of rows. */
+    @JsonIgnore
+    boolean isDealer() {
+        return partners.stream().anyMatch(partner -> partner.deals && partner.name.equals(name));
     }
 
     /** Before anything is written in them. */

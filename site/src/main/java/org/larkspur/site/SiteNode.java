@@ -101,7 +101,9 @@ public record SiteNode(
             ServedJobsFromLog.run(config.boundaryLog(), config.markDir());
         }
         ServedJobsFromLog.readArchivesIfDue(config.boundaryLogArchives(), config.markDir());
-        SiteStore store = StoreMigration.open(settings, config.sourceDir(), checks);
+        SiteStore store = config.isDealer()
+                ? SiteStore.open(settings, Map.of())
+                : StoreMigration.open(settings, config.sourceDir(), checks);
         Files.deleteIfExists(confirmation);
         store.ledger().requireWithin(TIME_TO_CONFIRM);
         Evaluator evaluator =
@@ -109,6 +111,10 @@ public record SiteNode(
         Optional<MaskedExchange> joins = load(new MaskedExchange.Site(
                 credentials,
                 partnersOf(config),
+                config.partners().stream()
+                        .filter(SiteConfig.Partner::deals)
+                        .map(at -> new SiteId(at.name()))
+                        .collect(Collectors.toSet()),
                 config.markDir(),
                 store,
                 evaluator,

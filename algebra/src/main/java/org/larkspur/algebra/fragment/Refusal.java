@@ -66,6 +66,18 @@ public enum Refusal implements Answer {
             ErrorCode.TOO_FEW_ROWS,
             "a filter or sparse column of this masked product takes, or leaves out, too few rows of one at the other site",
             "Merge rare categories, or choose filters that differ in at least 50 rows, or none, at every lender."),
+    UNCERTIFIED_SUM(
+            ErrorCode.TOO_FEW_ROWS,
+            "a cell of this gradient over two sites' columns cannot be shown to rest on enough rows, none of them dominant",
+            "Take smaller steps or add a penalty, since steep coefficients leave few rows with a residual. Or centre the columns, cap heavy tails, and merge rare categories."),
+    SCORE_OUT_OF_RANGE(
+            ErrorCode.NUMERICALLY_UNSTABLE,
+            "a row's score is not finite, or the partner's part of it is more than 493 from its mean",
+            "Standardize the columns, cap heavy tails, and take smaller steps. If the columns separate the classes or nearly repeat each other, add a penalty."),
+    LABEL_NOT_BINARY(
+            ErrorCode.CROSS_SITE_ROWS,
+            "a logit on two sites' columns needs a label of 0 or 1 in every row",
+            "Leave out the rows without one, or test the label, as in y > 0."),
     OUT_OF_RANGE(
             ErrorCode.NUMERICALLY_UNSTABLE,
             "a column of this masked product has missing or infinite values, or does not fit the fixed-point range",
@@ -78,6 +90,14 @@ public enum Refusal implements Answer {
             ErrorCode.CROSS_SITE_ROWS,
             "the site's policy does not allow masked exchange with the other site",
             "The owners of both sites must opt in."),
+    DEALER_NOT_NAMED(
+            ErrorCode.CROSS_SITE_ROWS,
+            "the site's policy does not name the dealer of this joined sum",
+            "The owners of both sites must name the same dealer under 'dealers', in the policy and in the configuration."),
+    DEALER_OR_PEER_LOST(
+            ErrorCode.SITE_UNREACHABLE,
+            "for two minutes the site could not keep up its links to the partner and to a dealer of a joined sum",
+            "Ask the operators to check that a dealer which both sites name is running, that its port and the partner's can be reached, and what the sites' logs say."),
     PEER_LOST(
             ErrorCode.SITE_UNREACHABLE,
             "the site could not keep up a link to the other site of a masked product",

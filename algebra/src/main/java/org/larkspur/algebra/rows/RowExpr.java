@@ -1,5 +1,7 @@
 package org.larkspur.algebra.rows;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -97,6 +99,50 @@ public final class RowExpr {
         };
     }
 
+    /** Some columns in rising order, by a recipe that does not compute the others, as far as its last few steps go cell by cell. */
+    public RowExpr only(int[] columns) {
+        return only(columns, STEPS_NARROWED);
+    }
+
+    private RowExpr only(int[] wanted, int steps) {
+        if (cols == 1 || wanted.length == cols) {
+            return this;
+        }
+        return switch (op) {
+            case RowOp.Constant(Matrix row) ->
+                constant(Matrix.row(Arrays.stream(wanted)
+                        .mapToDouble(col -> row.get(0, col))
+                        .toArray()));
+            case RowOp.Select(int[] columns) ->
+                input(0).select(Arrays.stream(wanted).map(col -> columns[col]).toArray());
+            case RowOp.Concat _
+            when steps > 0 -> {
+                List<RowExpr> parts = new ArrayList<>();
+                int next = 0;
+                for (RowExpr input : inputs) {
+                    int first = next;
+                    int[] own = Arrays.stream(wanted)
+                            .map(col -> col - first)
+                            .filter(col -> col >= 0 && col < input.cols)
+                            .toArray();
+                    if (own.length > 0) {
+                        parts.add(input.only(own, steps - 1));
+                    }
+                    next += input.cols;
+                }
+                yield concat(parts);
+            }
+            case RowOp.Unary _, RowOp.Binary _, RowOp.Choose _
+            when steps > 0 ->
+                of(
+                        op,
+                        inputs.stream()
+                                .map(input -> input.only(wanted, steps - 1))
+                                .toList());
+            default -> select(wanted);
+        };
+    }
+
     public RowExpr map(UnaryOp function) {
         return of(new RowOp.Unary(function), List.of(this));
     }
@@ -162,6 +208,11 @@ public final class RowExpr {
     /** The datasets that the recipe reads, in the order of their names, not counting those behind a {@link RowOp.Recall}. */
     public Set<DatasetName> datasets() {
         return datasets;
+    }
+
+    /** Whether every pass gets the same bits of this step. A product's sums are taken in no fixed order, and a kept value may be gone. */
+    public boolean isRepeatable() {
+        return !(op instanceof RowOp.Keep || op instanceof RowOp.Recall || op.unperturbed() instanceof RowOp.Product);
     }
 
     /** Whether it reads a dataset, again not counting what is behind a {@link RowOp.Recall}. */

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.cli.CommandFailure;
@@ -26,22 +27,34 @@ import org.larkspur.protocol.identity.Credentials;
 import org.larkspur.site.policy.SitePolicy;
 
 /** What happens once in a cluster's life: its sites get their data, and everyone gets keys. */
-public record Bootstrap(DataOrigin origin, int coordinators, int analysts, SitePolicy policy) {
+public record Bootstrap(DataOrigin origin, int coordinators, int analysts, int dealers, SitePolicy policy) {
     private static final List<String> HOSTS = List.of(Ports.HOST, "localhost");
+
+    private static final int MOST_DEALERS = 16;
+
+    /** It deals for any two sites, and admits no analyst, dataset or script. */
+    private static final SitePolicy OF_A_DEALER =
+            new SitePolicy(SitePolicy.LEAST_THRESHOLD, Set.of(), Set.of(), Set.of(), Set.of("*"));
 
     public Bootstrap {
         if (coordinators < 1 || analysts < 1) {
             throw new IllegalArgumentException("a cluster needs at least one coordinator and one analyst");
         }
+        if (dealers < 0 || dealers > MOST_DEALERS) {
+            throw new IllegalArgumentException("a cluster can have up to " + MOST_DEALERS + " dealers");
+        }
     }
 
     public Bootstrap(DataOrigin origin, int coordinators, int analysts) {
-        this(origin, coordinators, analysts, origin.defaultPolicy());
+        this(origin, coordinators, analysts, 0, origin.defaultPolicy());
     }
 
-    /** To masked exchange, with every site unless it names some. */
+    /** To masked exchange, with every site and dealer, unless it names some sites. */
     static SitePolicy optingIn(SitePolicy policy) {
-        return policy.maskedJoinsWith().isEmpty() ? policy.withMaskedJoins(Set.of("*")) : policy;
+        Set<String> all = Set.of("*");
+        return policy.maskedJoinsWith().isEmpty()
+                ? policy.withMaskedJoins(all, policy.dealers().isEmpty() ? all : policy.dealers())
+                : policy;
     }
 
     /** The layout that this returns has no ports yet. */
@@ -49,8 +62,14 @@ public record Bootstrap(DataOrigin origin, int coordinators, int analysts, SiteP
         List<String> names = IntStream.rangeClosed(1, coordinators)
                 .mapToObj(n -> "coordinator-" + n)
                 .toList();
+        List<String> dealerNames =
+                IntStream.rangeClosed(1, dealers).mapToObj(n -> "dealer-" + n).toList();
         List<DataFile> files = origin.files(folder.generated());
-        SortedMap<String, Double> shares = placeData(folder, files, names, progress);
+        SortedMap<String, Double> shares = placeData(
+                folder,
+                files,
+                Stream.concat(names.stream(), dealerNames.stream()).toList(),
+                progress);
         Authority authority = Authority.create();
         String keyDigestSecret = RandomSecrets.fresh();
         for (String site : shares.keySet()) {
@@ -59,6 +78,14 @@ public record Bootstrap(DataOrigin origin, int coordinators, int analysts, SiteP
             PrivateFile.replace(node.keyDigestSecret(), keyDigestSecret);
             PrivateFile.replace(node.siteSecret(), RandomSecrets.fresh());
             (conditions.maskedJoins() ? optingIn(policy) : policy).write(node.policy());
+        }
+        for (String dealer : dealerNames) {
+            RunFolder.Node node = folder.node(dealer);
+            Files.createDirectories(node.source());
+            authority.issueToSite(dealer).save(node.keys());
+            PrivateFile.replace(node.keyDigestSecret(), RandomSecrets.fresh());
+            PrivateFile.replace(node.siteSecret(), RandomSecrets.fresh());
+            OF_A_DEALER.write(node.policy());
         }
         RunFolder.Node first = folder.node(names.getFirst());
         SortedMap<String, String> tokens = new TokenFile(first.tokens()).issue(analystNames(), Optional.empty());
@@ -72,6 +99,7 @@ public record Bootstrap(DataOrigin origin, int coordinators, int analysts, SiteP
                 origin.toString(),
                 shares,
                 RetainedSources.partners(files),
+                dealerNames,
                 names,
                 tokens,
                 RandomSecrets.fresh(),
@@ -81,10 +109,9 @@ public record Bootstrap(DataOrigin origin, int coordinators, int analysts, SiteP
     }
 
     private SortedMap<String, Double> placeData(
-            RunFolder folder, List<DataFile> files, List<String> coordinatorNames, PrintWriter progress)
-            throws IOException {
+            RunFolder folder, List<DataFile> files, List<String> takenNames, PrintWriter progress) throws IOException {
         for (DataFile file : files) {
-            checkName(file, coordinatorNames);
+            checkName(file, takenNames);
             RetainedSources.keep(file, folder.node(file.site()).source());
         }
         for (List<DataFile> dataset :
@@ -102,10 +129,10 @@ public record Bootstrap(DataOrigin origin, int coordinators, int analysts, SiteP
         return shares;
     }
 
-    private static void checkName(DataFile file, List<String> coordinatorNames) {
+    private static void checkName(DataFile file, List<String> takenNames) {
         try {
-            if (coordinatorNames.contains(new SiteId(file.site()).name())) {
-                throw new IllegalArgumentException("a site cannot have a coordinator's name");
+            if (takenNames.contains(new SiteId(file.site()).name())) {
+                throw new IllegalArgumentException("a site cannot have a coordinator's or a dealer's name");
             }
         } catch (IllegalArgumentException e) {
             throw new CommandFailure(file.path().getParent() + ": " + e.getMessage());

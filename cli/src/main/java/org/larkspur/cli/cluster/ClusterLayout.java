@@ -15,6 +15,7 @@ import org.larkspur.cli.Exit;
  * @param origin the options that gave the cluster its data
  * @param shares how much each site has to scan, from 0 to 1, where 1 is all of the largest dataset
  * @param partners the sites that share none of their datasets with another
+ * @param dealers sites without data, of which no coordinator knows
  * @param secret for the shaper's control port
  * @param cut the nodes whose links are silent
  */
@@ -22,6 +23,7 @@ record ClusterLayout(
         String origin,
         SortedMap<String, Double> shares,
         List<String> partners,
+        List<String> dealers,
         List<String> coordinators,
         SortedMap<String, String> tokens,
         String secret,
@@ -30,6 +32,7 @@ record ClusterLayout(
         Set<String> cut) {
 
     ClusterLayout {
+        dealers = dealers == null ? List.of() : dealers;
         for (String site : conditions.workers().keySet()) {
             if (!shares.containsKey(site)) {
                 throw new CommandFailure(Exit.USAGE, "there is no site " + site + "; the sites are " + shares.keySet());
@@ -41,8 +44,13 @@ record ClusterLayout(
         return List.copyOf(shares.keySet());
     }
 
+    /** All that run as a site. */
+    List<String> sitesAndDealers() {
+        return Stream.concat(shares.keySet().stream(), dealers.stream()).toList();
+    }
+
     List<String> nodes() {
-        return Stream.concat(coordinators.stream(), shares.keySet().stream()).toList();
+        return Stream.concat(coordinators.stream(), sitesAndDealers().stream()).toList();
     }
 
     List<SparkProcesses> sparkClusters() {
@@ -72,23 +80,27 @@ record ClusterLayout(
 
     /** The sites that listen for masked exchange. */
     List<String> hosts() {
-        return conditions.maskedJoins() ? partners : List.of();
+        return conditions.maskedJoins()
+                ? Stream.concat(partners.stream(), dealers.stream()).toList()
+                : List.of();
     }
 
     Ports ports() {
         return new Ports(
                 firstPort,
                 coordinators,
-                sites(),
+                sitesAndDealers(),
                 hosts(),
                 sparkClusters().stream().map(SparkProcesses::site).toList());
     }
 
     ClusterLayout with(ClusterSettings changed, int newFirstPort) {
-        return new ClusterLayout(origin, shares, partners, coordinators, tokens, secret, changed, newFirstPort, cut);
+        return new ClusterLayout(
+                origin, shares, partners, dealers, coordinators, tokens, secret, changed, newFirstPort, cut);
     }
 
     ClusterLayout withCut(Set<String> nodes) {
-        return new ClusterLayout(origin, shares, partners, coordinators, tokens, secret, conditions, firstPort, nodes);
+        return new ClusterLayout(
+                origin, shares, partners, dealers, coordinators, tokens, secret, conditions, firstPort, nodes);
     }
 }

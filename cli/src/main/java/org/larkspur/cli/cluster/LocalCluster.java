@@ -86,7 +86,7 @@ public final class LocalCluster {
                 return false;
             }
             // A coordinator waits for its ports by itself, and may be the only one that knows the latest results.
-            if (layout.sites().contains(node) && !Polling.await(FORCED_STOP, () -> hasFreePorts(node))) {
+            if (layout.sitesAndDealers().contains(node) && !Polling.await(FORCED_STOP, () -> hasFreePorts(node))) {
                 throw new CommandFailure("another program holds one of " + node + "'s ports, "
                         + layout.ports().ownedBy(node));
             }
@@ -127,7 +127,7 @@ public final class LocalCluster {
     public SortedMap<String, LinkTraffic> traffic() throws IOException {
         checkShaper();
         SortedMap<String, LinkTraffic> traffic = shaper().traffic();
-        traffic.keySet().retainAll(layout.sites());
+        traffic.keySet().retainAll(layout.sitesAndDealers());
         return traffic;
     }
 

@@ -51,7 +51,7 @@ public record Manifest(
         for (String name : layout.coordinators()) {
             nodes.put(name, Node.in(folder.node(name), new Daemon(folder.node(name)).pid(), null, null));
         }
-        for (String name : layout.sites()) {
+        for (String name : layout.sitesAndDealers()) {
             RunFolder.Node site = folder.node(name);
             URI metrics = wiring.siteHttp(name).resolve("/metrics");
             nodes.put(name, Node.in(site, new Daemon(site).pid(), site.boundaryLog(), metrics));

@@ -159,7 +159,7 @@ public final class Startup {
         for (String node : layout.nodes()) {
             await(layout, SILENCE_LIMIT, node + " does not answer", () -> health.of(node) != HealthProbe.State.SILENT);
         }
-        for (String site : layout.sites()) {
+        for (String site : layout.sitesAndDealers()) {
             await(layout, IMPORT_LIMIT, site + " is still importing", () -> health.of(site) == HealthProbe.State.READY);
         }
         for (SparkProcesses spark : layout.sparkClusters()) {

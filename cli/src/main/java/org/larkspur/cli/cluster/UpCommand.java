@@ -75,6 +75,13 @@ final class UpCommand extends Subcommand {
     private boolean allowMaskedJoins;
 
     @Option(
+            names = "--dealers",
+            paramLabel = "N",
+            description =
+                    "For logits on joined columns. Default: 1 with --allow-masked-joins or a policy that names dealers.")
+    private Optional<Integer> dealers = Optional.empty();
+
+    @Option(
             names = "--policy",
             paramLabel = "FILE",
             description =
@@ -106,8 +113,13 @@ final class UpCommand extends Subcommand {
         Optional<SitePolicy> policy = policyFile.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new PolicyFile(policyFile.get()).current().movedFrom(policyFile.get()));
+        boolean wantsADealer = allowMaskedJoins
+                || policy.filter(terms -> !terms.dealers().isEmpty()).isPresent();
         allowMaskedJoins |=
                 policy.filter(terms -> !terms.maskedJoinsWith().isEmpty()).isPresent();
+        if (dealers.orElse(0) > 0 && !allowMaskedJoins && source != null) {
+            throw new CommandFailure(Exit.USAGE, "--dealers needs --allow-masked-joins");
+        }
         Startup startup = new Startup(dir.folder(), err());
         if (startup.exists()) {
             ClusterLayout layout = dir.cluster().layout();
@@ -125,6 +137,7 @@ final class UpCommand extends Subcommand {
                     source.origin(),
                     coordinators.orElse(1),
                     analysts.orElse(DEFAULT_ANALYSTS),
+                    dealers.orElse(wantsADealer && allowMaskedJoins ? 1 : 0),
                     policy.orElse(source.origin().defaultPolicy()));
             startup.create(bootstrap, conditionsOver(ClusterSettings.STAND_IN));
         }
@@ -154,11 +167,17 @@ final class UpCommand extends Subcommand {
         int tokens = layout.tokens().size();
         if ((source != null && !source.origin().toString().equals(layout.origin()))
                 || coordinators.orElse(existing) != existing
-                || analysts.orElse(tokens) != tokens) {
+                || analysts.orElse(tokens) != tokens
+                || dealers.orElse(layout.dealers().size()) != layout.dealers().size()) {
             throw new CommandFailure(
                     Exit.USAGE,
-                    "%s holds a cluster made with %s --coordinators %d --analysts %d. Leave these out to bring it back, or choose another --dir."
-                            .formatted(dir.folder().root(), layout.origin(), existing, tokens));
+                    "%s holds a cluster made with %s --coordinators %d --analysts %d --dealers %d. Leave these out to bring it back, or choose another --dir."
+                            .formatted(
+                                    dir.folder().root(),
+                                    layout.origin(),
+                                    existing,
+                                    tokens,
+                                    layout.dealers().size()));
         }
     }
 

@@ -19,7 +19,7 @@ record Wiring(RunFolder folder, ClusterLayout layout) {
         for (String name : layout.coordinators()) {
             coordinator(name).write(folder.node(name).config());
         }
-        for (String name : layout.sites()) {
+        for (String name : layout.sitesAndDealers()) {
             site(name).write(folder.node(name).config());
         }
         for (SparkProcesses spark : layout.sparkClusters()) {
@@ -100,13 +100,15 @@ record Wiring(RunFolder folder, ClusterLayout layout) {
                 node.keyDigestSecret(),
                 node.siteSecret(),
                 layout.coordinators().stream()
+                        .filter(_ -> !layout.dealers().contains(name))
                         .map(peer -> new SiteConfig.Coordinator(peer, Ports.HOST, ports.route(name, peer)))
                         .toList(),
                 layout.hosts().stream()
                         .map(host -> new SiteConfig.Partner(
                                 host,
                                 Ports.HOST,
-                                host.equals(name) ? ports.masked(host) : ports.maskedRoute(name, host)))
+                                host.equals(name) ? ports.masked(host) : ports.maskedRoute(name, host),
+                                layout.dealers().contains(host)))
                         .toList(),
                 layout.conditions().siteMemoryBytes(),
                 diskShare(name),
@@ -118,12 +120,12 @@ record Wiring(RunFolder folder, ClusterLayout layout) {
     private double diskShare(String site) {
         double all =
                 layout.shares().values().stream().mapToDouble(share -> share).sum();
-        return Math.clamp(layout.shares().get(site) / Math.max(1, all), LEAST_DISK_SHARE, 1);
+        return Math.clamp(layout.shares().getOrDefault(site, 0.0) / Math.max(1, all), LEAST_DISK_SHARE, 1);
     }
 
     CpuShare cpuShare(String site) {
         int cores = Runtime.getRuntime().availableProcessors();
-        return layout.partners().contains(site)
+        return layout.partners().contains(site) || layout.dealers().contains(site)
                 ? CpuShare.ofPartner(site, layout.shares(), cores)
                 : CpuShare.of(site, layout.shares(), cores);
     }

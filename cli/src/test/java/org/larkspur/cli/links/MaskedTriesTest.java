@@ -281,8 +281,11 @@ class MaskedTriesTest {
         }
 
         @Override
+        public void keepWhile(AttemptId attempt, BooleanSupplier isOpen) {}
+
+        @Override
         public Optional<MaskedTerms> terms() {
-            return Optional.of(new MaskedTerms(Set.of("*"), listens, 50));
+            return Optional.of(new MaskedTerms(Set.of("*"), listens, 50, Set.of()));
         }
 
         @Override

@@ -13,24 +13,30 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.kept.KeptValueTracker;
+import org.larkspur.planner.masked.JoinedSum;
+import org.larkspur.planner.rewrite.SiteGroups;
 
 /** Answers each round of one attempt by a round trip to its sites, and tracks what they keep between rounds. */
 final class SiteReplies implements ReplySource {
     private final Federation federation;
     private final Combine combine;
+    private final SiteGroups groups;
     private final KeptValueTracker keeping = new KeptValueTracker();
 
     SiteReplies(Federation federation, Combine combine) {
         this.federation = new DividedSteps(federation);
         this.combine = combine;
+        this.groups = new SiteGroups(federation.catalog());
     }
 
     @Override
     public List<Combined> answer(Round round) throws InterruptedException {
         List<Question> questions =
                 round.requests().stream().map(Round.Request::question).toList();
+        // No site holds the values of a joined sum, so none can keep them.
         List<Fragment> fragments = Stream.concat(round.answered().stream(), round.requests().stream())
                 .map(request -> request.question().fragment())
+                .filter(fragment -> JoinedSum.of(fragment, groups).isEmpty())
                 .distinct()
                 .toList();
         // A replayed round marks its values as kept too. Sites that lack them are then caught up from checkpoints.
@@ -44,7 +50,7 @@ final class SiteReplies implements ReplySource {
         Map<Fragment, Fragment> marked = new HashMap<>();
         IntStream.range(0, cut.size()).forEach(i -> marked.put(fragments.get(i), cut.get(i)));
         RoundTrip trip = new RoundTrip(questions, federation, keeping);
-        trip.make(marked::get);
+        trip.make(fragment -> marked.getOrDefault(fragment, fragment));
         Map<Lineage, Combined> combined = new HashMap<>();
         return questions.stream()
                 .map(question -> combined.computeIfAbsent(

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
@@ -19,6 +20,7 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.coordinator.masked.Pairing;
+import org.larkspur.planner.masked.JoinedSum;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.rewrite.SiteGroups;
 import org.larkspur.protocol.Wire;
@@ -27,7 +29,8 @@ import org.larkspur.protocol.Wire;
  * An open attempt whose sites opt in to masked exchange. A table of moments that spans two groups of sites is taken out
  * of the work and answered from masked products. Each caller answers with its own rows' table, and the host with zeros,
  * once both have confirmed it. If the products are built already, that shares the round trip that does the rest of the
- * work. If not, the rest is done while they are being built.
+ * work. If not, the rest is done while they are being built. A gradient that spans two groups is taken out likewise, for
+ * {@link JoinedSums}.
  */
 final class JoinedSites implements Federation {
     private record Spanning(MaskedProduct product, List<Pairing> pairings) {}
@@ -37,6 +40,7 @@ final class JoinedSites implements Federation {
     private final RoundTrips attempt;
     private final StepAuthor author;
     private final SiteGroups groups;
+    private final JoinedSums sums;
 
     JoinedSites(PinnedSites pinned, MaskedBuilds builds, RoundTrips attempt, StepAuthor author) {
         this.pinned = pinned;
@@ -44,10 +48,22 @@ final class JoinedSites implements Federation {
         this.attempt = attempt;
         this.author = author;
         this.groups = new SiteGroups(pinned.catalog());
+        this.sums = new JoinedSums(builds, attempt, author, pinned.versions(), groups.optIns());
     }
 
     @Override
     public Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work) throws InterruptedException {
+        Map<Fragment, JoinedSum> joined = joinedIn(work);
+        if (joined.isEmpty()) {
+            return withProducts(work);
+        }
+        Map<SiteId, List<Answer>> rest = new HashMap<>();
+        JoinedSums.Answers passes =
+                sums.await(joined.values(), () -> rest.putAll(withProducts(without(work, joined::containsKey))));
+        return merged(work, rest, joined::containsKey, (site, asked) -> passes.of(site, joined.get(asked), asked));
+    }
+
+    private Map<SiteId, List<Answer>> withProducts(Map<SiteId, Work> work) throws InterruptedException {
         Map<Fragment, Spanning> spanning = spanningIn(work);
         if (spanning.isEmpty()) {
             return pinned.exchange(work);
@@ -62,15 +78,26 @@ final class JoinedSites implements Federation {
                 products, attempt, author, () -> ordinary.putAll(built ? Map.of() : pinned.exchange(rest)));
         pinned.exchange(built ? rest : without(work, _ -> true), reusesOf(outcomes))
                 .forEach(ordinary::putIfAbsent);
+        return merged(
+                work,
+                ordinary,
+                spanning::containsKey,
+                (site, table) -> answerOf(site, table, spanning.get(table), outcomes));
+    }
+
+    /** The answers to all the work, from those to the rest of it and to what was taken out. */
+    private static Map<SiteId, List<Answer>> merged(
+            Map<SiteId, Work> work,
+            Map<SiteId, List<Answer>> ordinary,
+            Predicate<Fragment> takenOut,
+            BiFunction<SiteId, Fragment, Answer> apart) {
         Map<SiteId, List<Answer>> answers = new HashMap<>();
         work.forEach((site, all) -> {
             Iterator<Answer> next = ordinary.get(site).iterator();
             answers.put(
                     site,
                     all.fragments().stream()
-                            .map(fragment -> spanning.containsKey(fragment)
-                                    ? answerOf(site, fragment, spanning.get(fragment), outcomes)
-                                    : next.next())
+                            .map(fragment -> takenOut.test(fragment) ? apart.apply(site, fragment) : next.next())
                             .toList());
         });
         return answers;
@@ -98,11 +125,12 @@ final class JoinedSites implements Federation {
 
     @Override
     public Traffic traffic() {
-        return pinned.traffic();
+        return sums.addedTo(pinned.traffic());
     }
 
     @Override
     public void dropLastAnswers() {
+        sums.close();
         pinned.dropLastAnswers();
     }
 
@@ -113,7 +141,17 @@ final class JoinedSites implements Federation {
 
     @Override
     public void close() {
+        sums.close();
         pinned.close();
+    }
+
+    private Map<Fragment, JoinedSum> joinedIn(Map<SiteId, Work> work) {
+        Map<Fragment, JoinedSum> joined = new IdentityHashMap<>();
+        work.values().stream()
+                .flatMap(some -> some.fragments().stream())
+                .forEach(fragment -> joined.computeIfAbsent(
+                        fragment, _ -> JoinedSum.of(fragment, groups).orElse(null)));
+        return joined;
     }
 
     private Map<Fragment, Spanning> spanningIn(Map<SiteId, Work> work) {

@@ -47,6 +47,10 @@ final class MaskedBuilds {
         void run() throws InterruptedException;
     }
 
+    interface JoinedTry {
+        PairSteps.Replies make(PairSteps steps) throws InterruptedException;
+    }
+
     private static final class Build {
         final CompletableFuture<MaskedBuild.Outcome> outcome = new CompletableFuture<>();
         final StepAuthor author;
@@ -86,6 +90,7 @@ final class MaskedBuilds {
     private final BuildPlaces places = new BuildPlaces();
     private final BuildPrecedence precedence;
     private final Map<List<SiteId>, PeerOutage> outages = new ConcurrentHashMap<>();
+    private final Map<List<SiteId>, PeerOutage> outagesWithDealers = new ConcurrentHashMap<>();
     private final AtomicLong serials = new AtomicLong();
     private final Set<AttemptId> building = ConcurrentHashMap.newKeySet();
     private final Map<AttemptId, String> waiting = new ConcurrentHashMap<>();
@@ -101,6 +106,7 @@ final class MaskedBuilds {
 
     void takeOver() {
         outages.clear();
+        outagesWithDealers.clear();
         store.load();
     }
 
@@ -228,8 +234,7 @@ final class MaskedBuilds {
     }
 
     private PeerOutage outageOf(Pairing pairing) {
-        return outages.computeIfAbsent(
-                List.of(pairing.caller().site(), pairing.host().site()), _ -> new PeerOutage(hub.clock()));
+        return outages.computeIfAbsent(sitesOf(pairing), _ -> new PeerOutage(hub.clock()));
     }
 
     private synchronized void leave(Pairing pairing, Build build) {
@@ -255,21 +260,51 @@ final class MaskedBuilds {
 
     private MaskedBuild.Outcome build(Pairing pairing, RoundTrips first, StepAuthor author)
             throws InterruptedException {
-        long serial = serials.incrementAndGet();
-        JobId job = first.attempt().job();
-        // Serials start again under each leader, while a site may still hold the last leader's build.
-        AttemptId own = new AttemptId(
-                new JobId(job + ".masked-" + first.resumption() + "-" + serial),
-                first.attempt().number());
-        RoundTrips trips = hub.enrol(own, first.resumption(), serial * STEPS_APART);
-        building.add(own);
-        try (BuildPrecedence.Turn turn =
-                precedence.join(Set.of(pairing.caller().site(), pairing.host().site()))) {
-            return new MaskedBuild(hub, trips, pairing, author, job, throttle, turn).run(places, outageOf(pairing));
+        RoundTrips trips = enrolFor(first);
+        building.add(trips.attempt());
+        try (BuildPrecedence.Turn turn = turnOf(pairing)) {
+            PairSteps steps = new PairSteps(hub, trips, pairing, author, throttle, turn);
+            return new MaskedBuild(steps, pairing, first.attempt().job(), throttle).run(places, outageOf(pairing));
         } finally {
             trips.close();
-            building.remove(own);
+            building.remove(trips.attempt());
         }
+    }
+
+    /** An attempt for the steps of two sites, which they log under the job's name. The caller closes it. */
+    RoundTrips enrolFor(RoundTrips job) throws InterruptedException {
+        long serial = serials.incrementAndGet();
+        // Serials start again under each leader, while a site may still hold the last leader's build.
+        AttemptId own = new AttemptId(
+                new JobId(job.attempt().job() + ".masked-" + job.resumption() + "-" + serial),
+                job.attempt().number());
+        return hub.enrol(own, job.resumption(), serial * STEPS_APART);
+    }
+
+    /** Makes a joined sum's tries. They take the same places at the sites as builds do, and time their outages apart. */
+    Optional<PairSteps.Replies> settle(RoundTrips trips, Pairing pairing, StepAuthor author, JoinedTry once)
+            throws InterruptedException {
+        PeerOutage outage = outagesWithDealers.computeIfAbsent(sitesOf(pairing), _ -> new PeerOutage(hub.clock()));
+        try (BuildPrecedence.Turn turn = turnOf(pairing)) {
+            PairSteps steps = new PairSteps(hub, trips, pairing, author, throttle, turn);
+            return steps.untilSettled(places, outage, () -> once.make(steps));
+        }
+    }
+
+    void noteWait(RoundTrips attempt, String what) {
+        waiting.put(attempt.attempt(), what);
+    }
+
+    void endWait(RoundTrips attempt) {
+        waiting.remove(attempt.attempt());
+    }
+
+    private BuildPrecedence.Turn turnOf(Pairing pairing) {
+        return precedence.join(Set.copyOf(sitesOf(pairing)));
+    }
+
+    private static List<SiteId> sitesOf(Pairing pairing) {
+        return List.of(pairing.caller().site(), pairing.host().site());
     }
 
     private void keep(Pairing pairing, MomentTable table) throws InterruptedException {

@@ -35,23 +35,26 @@ public final class Dealer implements AutoCloseable {
     public Dealer(Pairing pairing, JobId job, CpuThrottle throttle) {
         this.pairing = pairing;
         for (Pairing.Party party : pairing.parties()) {
-            boolean calls = party.site().equals(pairing.caller().site());
-            Pairing.Party peer = pairing.peerOf(party);
             deals.put(
                     party.site(),
-                    Wire.Deal.newBuilder()
-                            .setJob(job.name())
-                            .setPeer(peer.site().name())
-                            .setCalls(calls)
-                            .setFirstRow(calls ? 0 : pairing.firstRow())
-                            .setRows(pairing.rows())
-                            .setPeerCols(peer.side().resultRows())
-                            .setThreshold(party.threshold())
-                            .setSeed(Masks.freshSeed())
-                            .build());
+                    assignmentOf(pairing, party, job).setSeed(Masks.freshSeed()).build());
         }
         correction = begin(
                 () -> Masks.product(pairing.shape(), masksOf(pairing.caller()), masksOf(pairing.host()), throttle));
+    }
+
+    /** Which rows the party brings, and whose they meet. */
+    public static Wire.Deal.Builder assignmentOf(Pairing pairing, Pairing.Party party, JobId job) {
+        boolean calls = party.site().equals(pairing.caller().site());
+        Pairing.Party peer = pairing.peerOf(party);
+        return Wire.Deal.newBuilder()
+                .setJob(job.name())
+                .setPeer(peer.site().name())
+                .setCalls(calls)
+                .setFirstRow(calls ? 0 : pairing.firstRow())
+                .setRows(pairing.rows())
+                .setPeerCols(peer.side().resultRows())
+                .setThreshold(party.threshold());
     }
 
     /**

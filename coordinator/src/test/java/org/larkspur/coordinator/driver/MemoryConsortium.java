@@ -91,7 +91,8 @@ final class MemoryConsortium implements Consortium {
     }
 
     MemoryConsortium optingIn() {
-        sites.keySet().forEach(site -> optIns.put(site, new MaskedTerms(Set.of("*"), site.equals(PARTNER), 1)));
+        sites.keySet()
+                .forEach(site -> optIns.put(site, new MaskedTerms(Set.of("*"), site.equals(PARTNER), 1, Set.of())));
         return this;
     }
 

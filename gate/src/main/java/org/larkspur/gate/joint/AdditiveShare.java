@@ -5,7 +5,7 @@ import org.larkspur.protocol.Wire;
 
 /**
  * This site's share of a product whose every cell was certified, or its order for what that would take. Only the
- * {@link JointGate} can make one.
+ * {@link JointGate} and the {@link JoinedGate} can make one.
  */
 public final class AdditiveShare {
     private final Wire.Share message;

@@ -19,6 +19,7 @@ final class ColumnSurvey {
     private final long[] bins = new long[BINS + 1];
     private double peak;
     private double second;
+    private double sum;
     private double squares;
     private long nonZero;
     private long atPeak;
@@ -40,6 +41,7 @@ final class ColumnSurvey {
     void measure(double value) {
         if (value != 0) {
             nonZero++;
+            sum += value;
             atPeak += Math.abs(value) == peak ? 1 : 0;
             squares += (value / peak) * (value / peak);
             bins[Math.clamp(binOf(peak) - binOf(value), 0, BINS)]++;
@@ -81,7 +83,7 @@ final class ColumnSurvey {
 
     /** In units of the least power of two that no row exceeds. The unit itself is not told. */
     MagnitudeBound coarse() {
-        double unit = Math.scalb(1.0, Math.getExponent(Math.nextDown(peak)) + 1);
+        double unit = unit();
         MagnitudeBound outline = MagnitudeBound.outline(new long[MagnitudeBound.OUTLINE_STEPS]);
         for (int step = 0; step < MagnitudeBound.OUTLINE_STEPS; step++) {
             for (int bin = 0; bin <= BINS && floorOf(bin) >= unit * outline.heights()[step]; bin++) {
@@ -101,6 +103,27 @@ final class ColumnSurvey {
         return PeerWire.Outline.Column.newBuilder()
                 .addAllRows(Arrays.stream(blurred.rows()).boxed().toList())
                 .setMostRows(exact ? nonZero : Math.min(all, blurred.nonZero() + 2L * rules.threshold()));
+    }
+
+    JoinedColumns.Column joined(Rules rules, long all) {
+        return new JoinedColumns.Column(
+                exponent(), sum / all, unit(), largest(2), largest(rules.leadingRows()), nonZero);
+    }
+
+    /** An upper bound on the sum of so many magnitudes, in the unit. */
+    private double largest(long count) {
+        double bound = 0;
+        long left = count;
+        for (int bin = 0; bin <= BINS; bin++) {
+            long taken = Math.min(left, bins[bin]);
+            bound += (double) taken * (bin == 0 ? peak : floorOf(bin - 1));
+            left -= taken;
+        }
+        return bound / unit();
+    }
+
+    private double unit() {
+        return Math.scalb(1.0, Math.getExponent(Math.nextDown(peak)) + 1);
     }
 
     private double norm() {

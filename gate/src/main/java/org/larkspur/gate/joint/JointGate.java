@@ -34,22 +34,26 @@ public final class JointGate {
         /** Whether this site is the one that dialled. */
         boolean calls();
 
-        /** Tells this site's outline, which is an aggregate of so many cells, and hears the peer's. */
-        Outline swap(Outline own, long cells, OptionalLong minRows) throws IOException, InterruptedException;
+        /** Tells this site's aggregate of so many cells, and hears the peer's of the same type. */
+        <M extends Message> M swap(String what, M own, long cells, OptionalLong minRows)
+                throws IOException, InterruptedException;
 
         /** Tells a message that holds no cells, and hears the peer's of the same type. */
         <M extends Message> M swap(String what, M own) throws IOException, InterruptedException;
     }
 
-    /** The two computations under masks. */
-    public interface Protocol {
+    /** The secret count. */
+    public interface Counting {
         /**
          * @return what the dealer must supply first, or else nothing, and then every overlap is empty or large enough
          * @throws Declined if one is not
          */
         Optional<Wire.Order> count(UncertainOverlaps doubts, Aspects aspects, List<RowSubset> sets)
                 throws IOException, InterruptedException;
+    }
 
+    /** The product under masks. */
+    public interface Multiplying {
         /** This site's share of the product, with each column of the operand scaled by two to its exponent. */
         ByteString multiply(MaskedOperand operand, int[] exponents) throws IOException, InterruptedException;
     }
@@ -87,38 +91,56 @@ public final class JointGate {
      * @throws Declined if a rule is broken, or cannot be shown to hold
      */
     public AdditiveShare release(
-            Fragment.Moments side, Verdict columnSums, Function<List<RowExpr>, RowStream> range, Protocol protocol)
+            Fragment.Moments side,
+            Verdict columnSums,
+            Function<List<RowExpr>, RowStream> range,
+            Counting counting,
+            Multiplying protocol)
             throws IOException, InterruptedException {
         if (!(columnSums.answer() instanceof MomentTable sums)) {
             throw Declined.because(columnSums.answer() instanceof Refusal refusal ? refusal : Refusal.MALFORMED);
         }
         MaskedOperand operand = new MaskedOperand(range, side, sums.leftPivot().values());
-        Aspects aspects = new Aspects(operand, parts.number());
-        Survey survey = new Survey(aspects, shape, rules, parts.batches(), throttle);
+        Survey survey = survey(operand);
         if (Arrays.stream(sums.cells().values()).anyMatch(Double::isNaN)) {
             throw Declined.because(Refusal.UNCERTIFIED_CELL);
         }
-        OptionalLong minRows = shape.rows() == 0 ? OptionalLong.empty() : OptionalLong.of(rules.threshold());
-        UncertainOverlaps doubts = agree(survey, minRows);
-        Optional<Wire.Order> order =
-                doubts.isEmpty() ? Optional.empty() : protocol.count(doubts, aspects, survey.sets());
-        Wire.Share.Builder share = Wire.Share.newBuilder();
+        Optional<AdditiveShare> order = certify(survey, counting);
         if (order.isPresent()) {
-            return new AdditiveShare(share.setOrder(order.get()).build(), 0, OptionalLong.empty());
+            return order.get();
         }
+        Wire.Share.Builder share = Wire.Share.newBuilder();
         int[] exponents = survey.exponents();
         share.setCells(protocol.multiply(operand, exponents));
         Arrays.stream(operand.pivots()).forEach(share::addPivots);
         Arrays.stream(exponents).forEach(share::addExponents);
         long cells = (long) shape.callerCols() * shape.hostCols() + share.getPivotsCount() + exponents.length;
-        return new AdditiveShare(share.build(), cells, minRows);
+        return new AdditiveShare(share.build(), cells, minRows());
+    }
+
+    Survey survey(MaskedOperand operand) throws InterruptedException {
+        return new Survey(new Aspects(operand, parts.number()), shape, rules, parts.batches(), throttle);
+    }
+
+    /** Empty once every cell is certified. Otherwise an order for the supplies of the count that this takes. */
+    Optional<AdditiveShare> certify(Survey survey, Counting counting) throws IOException, InterruptedException {
+        UncertainOverlaps doubts = agree(survey, minRows());
+        return doubts.isEmpty()
+                ? Optional.empty()
+                : counting.count(doubts, survey.aspects(), survey.sets())
+                        .map(order -> new AdditiveShare(
+                                Wire.Share.newBuilder().setOrder(order).build(), 0, OptionalLong.empty()));
+    }
+
+    private OptionalLong minRows() {
+        return shape.rows() == 0 ? OptionalLong.empty() : OptionalLong.of(rules.threshold());
     }
 
     /** @throws Declined if there is a cell that no count could save */
     private UncertainOverlaps agree(Survey survey, OptionalLong minRows) throws IOException, InterruptedException {
         Outline own = survey.outline();
         long cells = (long) own.getColumnsCount() * (MagnitudeBound.OUTLINE_STEPS + 1) + own.getSetsCount();
-        Outline theirs = peer.swap(own, cells, minRows);
+        Outline theirs = peer.swap("outline", own, cells, minRows);
         require(theirs.getColumnsCount() == 2 * (peer.calls() ? shape.hostCols() : shape.callerCols())
                 && theirs.getColumnsList().stream().allMatch(column -> plausible(column, theirs)));
         Outline callers = peer.calls() ? own : theirs;

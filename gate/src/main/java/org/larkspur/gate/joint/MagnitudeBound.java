@@ -60,7 +60,7 @@ record MagnitudeBound(double[] heights, long[] rows) {
     }
 
     /** Whether the product's mass without so many largest terms is enough. */
-    private boolean massBeyond(int largest, MagnitudeBound other, long all, DoublePredicate enough) {
+    boolean massBeyond(int largest, MagnitudeBound other, long all, DoublePredicate enough) {
         double rest = 0;
         for (int k = 0; k < heights.length - 1; k++) {
             for (int l = other.heights.length - 2; l >= 0 && rows[k] + other.rows[l] - all > largest; l--) {

@@ -81,12 +81,17 @@ public record MaskedOperand(Function<List<RowExpr>, RowStream> range, Fragment.M
             }
         }
 
-        /** Fills the block with the next rows in fixed point, each column times its scale. */
+        /** The same row's value of the first extra, which must have one column. */
+        double firstExtra() {
+            return cursor.values(FIRST_FILTER + side.cohort().filters().size())[at - 1];
+        }
+
+        /** Fills the block with the next rows in fixed point, each column times its scale. It may lack the last column. */
         public void encode(double[] scales, RingMatrix block) {
             for (int index = 0; index < block.rows(); index++) {
                 double[] cells = next();
                 double dither = dithers.nextDouble();
-                for (int col = 0; col < cells.length; col++) {
+                for (int col = 0; col < block.cols(); col++) {
                     block.set(index, col, FixedPoint.encode(cells[col], scales[col], dither));
                 }
             }

@@ -54,6 +54,14 @@ final class Survey {
                 .toArray();
     }
 
+    JoinedColumns.Column joined(int col) {
+        return columns.get(col).joined(rules, shape.rows());
+    }
+
+    Aspects aspects() {
+        return aspects;
+    }
+
     List<RowSubset> sets() {
         return sets.distinct();
     }

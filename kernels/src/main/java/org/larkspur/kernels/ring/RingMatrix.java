@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
+import java.util.Arrays;
 import java.util.Objects;
 
 /** A matrix modulo 2^128, stored column after column with the low and the high words apart. Not for several threads. */
@@ -46,6 +47,11 @@ public final class RingMatrix {
         high[col * rows + row] = value >> (Long.SIZE - 1);
     }
 
+    public void set(int row, int col, BigInteger value) {
+        low[col * rows + row] = value.longValue();
+        high[col * rows + row] = value.shiftRight(Long.SIZE).longValue();
+    }
+
     /** The cell, taken to lie between -2^127 and 2^127. */
     public BigInteger get(int row, int col) {
         int at = col * rows + row;
@@ -62,6 +68,58 @@ public final class RingMatrix {
         for (int at = 0, end = rows * cols; at < end; at++) {
             add(at, other.low[at], other.high[at]);
         }
+    }
+
+    public void subtract(RingMatrix other) {
+        negate();
+        add(other);
+        negate();
+    }
+
+    /** So many cells of one column, from a row on, as a column of their own. */
+    public RingMatrix part(int firstRow, int count, int col) {
+        Objects.checkFromIndexSize(firstRow, count, rows);
+        RingMatrix part = new RingMatrix(count, 1);
+        System.arraycopy(low, col * rows + firstRow, part.low, 0, count);
+        System.arraycopy(high, col * rows + firstRow, part.high, 0, count);
+        return part;
+    }
+
+    /** This column, and then another. */
+    public RingMatrix above(RingMatrix other) {
+        RingMatrix both = new RingMatrix(rows + other.rows, 1);
+        System.arraycopy(low, 0, both.low, 0, rows);
+        System.arraycopy(high, 0, both.high, 0, rows);
+        System.arraycopy(other.low, 0, both.low, rows, other.rows);
+        System.arraycopy(other.high, 0, both.high, rows, other.rows);
+        return both;
+    }
+
+    /** Carries a hash of each column's low words on, by which a changed cell shows. It is not cryptographic. */
+    public void hashColumnsInto(long[] hashes) {
+        for (int col = 0; col < cols; col++) {
+            long hash = hashes[col];
+            for (int at = col * rows; at < (col + 1) * rows; at++) {
+                hash = Long.rotateLeft(hash + low[at], 23) * 0x9E37_79B9_7F4A_7C15L;
+            }
+            hashes[col] = hash;
+        }
+    }
+
+    /** The dot product of each row with the same row of the other. */
+    RingMatrix rowProducts(RingMatrix other) {
+        RingMatrix sums = new RingMatrix(rows, 1);
+        for (int col = 0, at = 0; col < cols; col++) {
+            for (int row = 0; row < rows; row++, at++) {
+                sums.add(
+                        row,
+                        low[at] * other.low[at],
+                        Math.unsignedMultiplyHigh(low[at], other.low[at])
+                                + low[at] * other.high[at]
+                                + high[at] * other.low[at]);
+            }
+        }
+        return sums;
     }
 
     public void negate() {
@@ -81,6 +139,42 @@ public final class RingMatrix {
     /** Takes its cells from the first {@link #bytes} bytes, laid out as by {@link #toBytes}. */
     public void read(byte[] bytes) {
         words(bytes).get(low, 0, rows * cols).get(high, 0, rows * cols);
+    }
+
+    /** Takes one column from a cell's 16 bytes after another, so that a stream gives the same rows however they are cut into blocks. */
+    public void readColumn(byte[] bytes, int col) {
+        LongBuffer words = words(bytes);
+        for (int at = col * rows; at < (col + 1) * rows; at++) {
+            low[at] = words.get();
+            high[at] = words.get();
+        }
+    }
+
+    /** Writes the lowest 8 to 16 bytes of each cell: all the low words, and then each further byte of all the cells. */
+    public void write(ByteBuffer to, int cellBytes) {
+        int cells = rows * cols;
+        to.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(low, 0, cells);
+        int at = to.position() + cells * Long.BYTES;
+        for (int shift = 0; shift < (cellBytes - Long.BYTES) * Byte.SIZE; shift += Byte.SIZE) {
+            for (int cell = 0; cell < cells; cell++) {
+                to.put(at++, (byte) (high[cell] >>> shift));
+            }
+        }
+        to.position(at);
+    }
+
+    /** Reads what {@link #write} wrote. The cells' other bytes become zero. */
+    public void read(ByteBuffer from, int cellBytes) {
+        int cells = rows * cols;
+        from.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(low, 0, cells);
+        Arrays.fill(high, 0);
+        int at = from.position() + cells * Long.BYTES;
+        for (int shift = 0; shift < (cellBytes - Long.BYTES) * Byte.SIZE; shift += Byte.SIZE) {
+            for (int cell = 0; cell < cells; cell++) {
+                high[cell] |= (from.get(at++) & 0xFFL) << shift;
+            }
+        }
+        from.position(at);
     }
 
     /** The carry is found without a branch, which on masked words would be a coin toss. */

@@ -83,7 +83,8 @@ public final class Approver {
                     .flatMap(map -> map.holdings().stream())
                     .toList();
             Map<SiteId, MaskedTerms> optIns = new HashMap<>();
-            holdings.forEach(holding -> optIns.put(holding.site(), new MaskedTerms(Set.of("*"), true, 0)));
+            holdings.forEach(holding -> optIns.put(
+                    holding.site(), new MaskedTerms(Set.of("*"), true, 0, Set.of(new SiteId("any-dealer")))));
             return draftFor(subject, script, args, new Catalog(holdings, optIns));
         }
     }

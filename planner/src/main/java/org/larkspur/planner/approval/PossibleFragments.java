@@ -25,6 +25,7 @@ import org.larkspur.planner.cost.DryRun;
 import org.larkspur.planner.cost.GramFamily;
 import org.larkspur.planner.loops.LogisticAggregate;
 import org.larkspur.planner.loops.LogisticReader;
+import org.larkspur.planner.masked.JoinedSum;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.physical.Aggregate;
 import org.larkspur.planner.physical.CallSite;
@@ -107,13 +108,13 @@ final class PossibleFragments {
         return found.isGradientOfColumns() && questions.cover(found) ? questions.examples() : List.of();
     }
 
-    /** What the two sites are sent in place of a table that spans them. */
+    /** What the two sites are sent in place of a table or a gradient that spans them. */
     private static List<Fragment> maskedSides(Fragment fragment, SiteGroups groups) {
         return fragment instanceof Fragment.Moments table
                 ? MaskedProduct.of(table, groups)
                         .map(product -> List.<Fragment>of(product.callerSide(), product.hostSide()))
                         .orElse(List.of())
-                : List.of();
+                : JoinedSum.of(fragment, groups).map(JoinedSum::sides).orElse(List.of());
     }
 
     /** Each with whether it is only a premise. */

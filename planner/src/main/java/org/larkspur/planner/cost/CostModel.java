@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.catalog.FederationMap;
+import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.SiteId;
@@ -67,6 +68,10 @@ public final class CostModel {
     }
 
     /** Empty if one group of sites can build the table. */
+    Map<SiteId, MaskedTerms> optIns() {
+        return groups.optIns();
+    }
+
     Optional<MaskedProduct> maskedProductOf(Coverage table) {
         return groups.together(table.key().datasets()) ? Optional.empty() : MaskedProduct.of(table.fragment(), groups);
     }

@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.planner.linear.TableKey;
 import org.larkspur.planner.masked.CheckedCopies;
+import org.larkspur.planner.masked.JoinedTally;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.masked.MaskedTraffic;
 import org.larkspur.planner.physical.PlanNode;
@@ -31,6 +32,7 @@ public final class CostTally {
     private final Set<TableKey> atSites = new HashSet<>();
     private final List<Item> round = new ArrayList<>();
     private final Map<Fragment.Moments, MaskedProduct> unbuilt = new HashMap<>();
+    private final JoinedTally joined = new JoinedTally();
     private Estimate total = Estimate.ZERO;
     private long mostRows;
     private double latency;
@@ -64,6 +66,12 @@ public final class CostTally {
                                 multiply.map().getFirst()),
                         multiply,
                         node));
+            }
+            case PlanNode.Combine combine
+            when combine.partials() instanceof PlanNode.JoinedPass pass -> {
+                joined.add(pass.sum());
+                int cols = pass.fragment().resultRows();
+                round.add(new Item(new Load(pass.sum().rows().callers(), 0, cols, 0, 4.0 * cols, cols), pass, node));
             }
             case PlanNode.Combine combine -> {
                 scans = true;
@@ -146,6 +154,7 @@ public final class CostTally {
         total = total.plus(Estimate.of(1, readers > 0 ? 1 : 0, trip + reading));
         needsVouching |= !roundHasATable;
         roundHasATable = false;
+        joined.endRound();
         round.clear();
     }
 
@@ -160,9 +169,10 @@ public final class CostTally {
         MaskedTraffic masked = new MaskedTraffic();
         int perturbedRuns = Load.perturbedRunsFor(total.passes());
         unbuilt.forEach((table, product) -> masked.add(product, CheckedCopies.of(table, perturbedRuns)));
+        joined.addTo(masked, 1 + perturbedRuns, costs.optIns());
+        double waits = (formalities + joined.roundTrips(1 + perturbedRuns)) * latency;
         double wireTime = masked.seconds(costs::ratesOf);
         long memory = scans ? mostRows * columnsKept * Double.BYTES : 0;
-        return total.plus(
-                new Estimate(formalities, 0, 0, 0, memory, formalities * latency + wireTime, masked.bytes(), wireTime));
+        return total.plus(new Estimate(formalities, 0, 0, 0, memory, waits + wireTime, masked.bytes(), wireTime));
     }
 }

@@ -4,7 +4,7 @@ package org.larkspur.planner.cost;
  * What a plan is expected to cost.
  *
  * @param passes and {@code memoryBytes} are those of the busiest site
- * @param maskedBytes between the sites, for the masked products that are not built yet
+ * @param maskedBytes between the sites, for joined sums and for the masked products that are not built yet
  * @param maskedSeconds their wire time, which is part of {@code seconds}
  */
 public record Estimate(

@@ -24,6 +24,8 @@ public final class CrossSiteRefusal {
     private static final String LABEL =
             "A logit or a Poisson model on one side's columns can use the other side's label if that only multiplies the score s or the columns, as in log(1 + exp(s)) - y * s, and if weights and filters are on the columns' side.";
 
+    private static final String JOINED =
+            "Of a logit on the lenders' and one partner's columns only the gradient runs, t(X) %*% (sigmoid(X %*% w) - y), with the lenders' label and filters and no weight. Its loss and its Hessian do not.";
     private static final String FOLDS =
             "Folds lie at the sites of the dataset that is named in fold(k, seed, X), like one of its columns.";
 
@@ -50,7 +52,38 @@ public final class CrossSiteRefusal {
                 WHAT_RUNS + " A local cluster opts in with --allow-masked-joins.");
     }
 
-    /** For what is not linear in each site's columns, such as a logistic score of joined data. */
+    /** @param sums all that the script would need, as far as that is known */
+    public static LarkspurException forWantOfADealer(Fragment fragment, List<JoinedSum> sums, SiteGroups groups) {
+        JoinedTally tally = new JoinedTally();
+        tally.add(sums.getFirst());
+        MaskedTraffic first = new MaskedTraffic();
+        tally.addTo(first, 1, groups.optIns());
+        List<SiteId> holdouts = sums.stream()
+                .flatMap(sum -> sum.holdouts(groups.optIns()).stream())
+                .distinct()
+                .toList();
+        return refusal(
+                fragment,
+                groups,
+                "It would run if %s opted in to masked exchange and named a dealer that the other side names too, at a cost of up to %s between the sites and the dealer, or %s, for each gradient"
+                        .formatted(
+                                SiteGroups.describe(holdouts),
+                                new ByteSize(first.bytes()),
+                                time(first.seconds(_ -> SiteRates.ASSUMED))),
+                "Each owner's policy must name the other side under 'masked_joins_with' and the dealer under 'dealers', and its configuration must list both under 'partners'. A new local cluster does all that with --allow-masked-joins. "
+                        + WHAT_RUNS);
+    }
+
+    /** @param what this logistic gradient has, and a joined sum cannot */
+    public static LarkspurException beyondJoining(Fragment fragment, String what, SiteGroups groups) {
+        return refusal(
+                fragment,
+                groups,
+                "Opting in to masked exchange would not help, since a logit on joined columns cannot have " + what,
+                JOINED);
+    }
+
+    /** For what is not linear in each site's columns, such as a probit score of joined data. */
     public static LarkspurException notLinear(Fragment fragment, SiteGroups groups) {
         long bytes = groups.of(fragment.cohort().base()).rows() * MaskedTraffic.CELL_BYTES;
         return refusal(
@@ -63,6 +96,7 @@ public final class CrossSiteRefusal {
                                 time(bytes / SiteRates.ASSUMED.linkBytesPerSecond())),
                 WHAT_RUNS
                         + " Where the sites opt in to masked exchange, linear regression and PCA run on the joined columns. "
+                        + JOINED + " "
                         + LABEL);
     }
 

@@ -7,13 +7,15 @@ import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.id.SiteId;
 
-/** The bytes of some masked products, on each site's link and in each direction. */
+/** The bytes of some masked products and joined sums, on each site's link and in each direction. */
 public final class MaskedTraffic {
     /** A cell travels as an integer modulo 2^128. */
     public static final int CELL_BYTES = 16;
 
     private final Map<SiteId, Long> sent = new HashMap<>();
     private final Map<SiteId, Long> received = new HashMap<>();
+
+    private final Map<SiteId, SiteId> unmeasured = new HashMap<>();
 
     public void add(MaskedProduct product, int copies) {
         for (Holding caller : product.callers().holdings()) {
@@ -32,12 +34,19 @@ public final class MaskedTraffic {
         double seconds = 0;
         for (SiteId site : sent.keySet()) {
             long bytes = Math.max(sent.get(site), received.get(site));
-            seconds = Math.max(seconds, bytes / rates.apply(site).linkBytesPerSecond());
+            seconds = Math.max(
+                    seconds,
+                    bytes / rates.apply(unmeasured.getOrDefault(site, site)).linkBytesPerSecond());
         }
         return seconds;
     }
 
-    private void carry(SiteId from, SiteId to, long bytes) {
+    /** For a dealer, whose link no coordinator measures. */
+    void takeLinkToBeLike(SiteId dealer, SiteId site) {
+        unmeasured.put(dealer, site);
+    }
+
+    void carry(SiteId from, SiteId to, long bytes) {
         sent.merge(from, bytes, Long::sum);
         received.merge(to, bytes, Long::sum);
     }

@@ -14,6 +14,7 @@ import org.larkspur.planner.linear.Coverage;
  * @param premises what the rewrites took for granted
  * @param pieces one for each group of sites; none if no site could compute it from its rows
  * @param bilinear present if it follows from tables that the sites can build
+ * @param joined present if it is a logistic gradient over two sites' columns, and they allow that
  */
 public record Aggregate(
         CallSite origin,
@@ -21,9 +22,10 @@ public record Aggregate(
         Fragment rewritten,
         Set<Bound> premises,
         List<SeparateSites.Piece> pieces,
-        Optional<Bilinear> bilinear) {
+        Optional<Bilinear> bilinear,
+        Optional<JoinLogit.Joined> joined) {
     public boolean isLegal() {
-        return allows(GramPlace.SCAN) || allows(GramPlace.CENTRE);
+        return allows(GramPlace.SCAN) || allows(GramPlace.CENTRE) || joined.isPresent();
     }
 
     public boolean allows(GramPlace place) {

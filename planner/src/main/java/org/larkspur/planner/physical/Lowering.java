@@ -23,6 +23,7 @@ import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.HoistGram;
 import org.larkspur.planner.linear.TableKey;
 import org.larkspur.planner.masked.CrossSiteRefusal;
+import org.larkspur.planner.masked.JoinedSum;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.masked.SplitFactors;
 import org.larkspur.planner.masked.SplitTerms;
@@ -41,6 +42,7 @@ public final class Lowering {
     final HoistGram hoistGram;
     private final HoistGram hoistAcrossSites;
     private final SeparateSites separateSites;
+    private final JoinLogit joinLogit;
 
     public Lowering(SiteGroups groups) {
         this(groups, Rounding.NONE);
@@ -53,6 +55,7 @@ public final class Lowering {
         this.hoistGram = new HoistGram(traits, groups, false);
         this.hoistAcrossSites = new HoistGram(traits, groups, true);
         this.separateSites = new SeparateSites(groups);
+        this.joinLogit = new JoinLogit(groups, separateSites);
     }
 
     /** The demands, with {@link SplitTerms} in place of each that spans sites and has no legal plan as a whole. */
@@ -67,7 +70,11 @@ public final class Lowering {
                         return Stream.of(demand);
                     }
                     Aggregate whole = lower(CallSite.of(demand.line(), written), written, stages);
-                    return whole.isLegal() || lacksOnlyOptIn(whole) ? Stream.of(demand) : terms.stream();
+                    return whole.isLegal()
+                                    || lacksOnlyOptIn(whole)
+                                    || joinLogit.apply(whole.rewritten()).isPresent()
+                            ? Stream.of(demand)
+                            : terms.stream();
                 })
                 .toList();
     }
@@ -90,10 +97,14 @@ public final class Lowering {
                 .orElse(Set.of());
         // Across sites there is no other way to compute it, so there the premises stay, and must hold.
         if (!ofWeights.isEmpty() && !pieces.isEmpty() && !stages.contains(Stage.LOGICAL)) {
-            return new Aggregate(origin, written, fragment, premises, pieces, Optional.empty());
+            return new Aggregate(origin, written, fragment, premises, pieces, Optional.empty(), Optional.empty());
         }
         premises.addAll(ofWeights);
-        return new Aggregate(origin, written, fragment, premises, pieces, bilinear);
+        Optional<JoinLogit.Joined> joined = pieces.isEmpty() && bilinear.isEmpty()
+                ? joined(fragment)
+                        .filter(found -> found.sum().holdouts(groups.optIns()).isEmpty())
+                : Optional.empty();
+        return new Aggregate(origin, written, fragment, premises, pieces, bilinear, joined);
     }
 
     /** A value that the script made at a line, in the form in which these stages send it. */
@@ -135,17 +146,31 @@ public final class Lowering {
 
     /** Whether masked exchange could answer it, were the sites to opt in. */
     public boolean lacksOnlyOptIn(Aggregate illegal) {
-        return allNeeds(illegal, need -> isLocal(need) || masked(need).isPresent());
+        return allNeeds(illegal, need -> isLocal(need) || masked(need).isPresent())
+                || joined(illegal.rewritten()).isPresent();
     }
 
     /** @param illegal the first is the one refused; the others add to the price of opting in */
     public LarkspurException crossSiteRows(List<Aggregate> illegal) {
         Aggregate first = illegal.getFirst();
-        if (!lacksOnlyOptIn(first)) {
+        if (joinLogit.apply(first.rewritten()).orElse(null) instanceof JoinLogit.Beyond(String what)) {
+            return CrossSiteRefusal.beyondJoining(first.rewritten(), what, groups)
+                    .at(first.origin().line());
+        } else if (!lacksOnlyOptIn(first)) {
             return (allNeeds(first, this::hasLocalAtoms)
                             ? CrossSiteRefusal.beyondMasking(first.rewritten(), groups)
                             : CrossSiteRefusal.notLinear(first.rewritten(), groups))
                     .at(first.origin().line());
+        }
+        List<Aggregate> logits = illegal.stream()
+                .filter(any -> joined(any.rewritten()).isPresent())
+                .toList();
+        if (!logits.isEmpty()) {
+            List<JoinedSum> sums = logits.stream()
+                    .map(logit -> joined(logit.rewritten()).orElseThrow().sum())
+                    .toList();
+            return CrossSiteRefusal.forWantOfADealer(logits.getFirst().rewritten(), sums, groups)
+                    .at(logits.getFirst().origin().line());
         }
         Map<TableKey, Coverage> tables = new HashMap<>();
         for (Aggregate aggregate : illegal) {
@@ -158,6 +183,13 @@ public final class Lowering {
         tables.values().forEach(table -> masked(table).ifPresent(product -> products.put(table.fragment(), product)));
         return CrossSiteRefusal.forWantOfOptIn(first.rewritten(), products, groups)
                 .at(first.origin().line());
+    }
+
+    private Optional<JoinLogit.Joined> joined(Fragment fragment) {
+        return joinLogit
+                .apply(fragment)
+                .filter(JoinLogit.Joined.class::isInstance)
+                .map(JoinLogit.Joined.class::cast);
     }
 
     private Optional<Bilinear> acrossSites(Fragment fragment) {

@@ -17,6 +17,7 @@ import org.larkspur.planner.linear.Bilinear;
 import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.GramTable;
 import org.larkspur.planner.linear.Patch;
+import org.larkspur.planner.masked.JoinedSum;
 import org.larkspur.planner.rewrite.Stage;
 
 /**
@@ -54,6 +55,14 @@ public sealed interface PlanNode {
 
     /** One pass over the rows. The fragment's row operators run fused, a tile at a time, and end in its aggregate. */
     record Scan(Fragment fragment, List<FederationMap> map) implements Partials {
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of();
+        }
+    }
+
+    /** A logistic gradient over two groups' columns. Each lender works out its partial with the partner, under masks. */
+    record JoinedPass(Fragment fragment, JoinedSum sum, List<FederationMap> map) implements Partials {
         @Override
         public List<PlanNode> inputs() {
             return List.of();

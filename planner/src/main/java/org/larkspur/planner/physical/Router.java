@@ -52,17 +52,31 @@ public final class Router {
         if (!aggregate.isLegal()) {
             return new Result(aggregate, new Refuse(lowering.crossSiteRows(List.of(aggregate))));
         }
-        PlanNode node = switch (aggregate.allows(GramPlace.SCAN) ? decision.place() : GramPlace.CENTRE) {
-            case CENTRE -> aggregate.allows(GramPlace.CENTRE) ? atCentre(aggregate, decision) : scan(aggregate);
-            case SITES -> atSites(aggregate);
-            case SCAN -> scan(aggregate);
-        };
+        PlanNode node =
+                aggregate.joined().map(joined -> join(aggregate, joined)).orElseGet(() -> place(aggregate, decision));
         List<Premise> premises = new ArrayList<>();
         aggregate
                 .premises()
                 .forEach(bound ->
                         assume(Stage.LOGICAL, bound, aggregate.rewritten().cohort(), aggregate, premises));
         return new Result(aggregate, assuming(premises, node));
+    }
+
+    private PlanNode place(Aggregate aggregate, GramDecision decision) {
+        return switch (aggregate.allows(GramPlace.SCAN) ? decision.place() : GramPlace.CENTRE) {
+            case CENTRE -> aggregate.allows(GramPlace.CENTRE) ? atCentre(aggregate, decision) : scan(aggregate);
+            case SITES -> atSites(aggregate);
+            case SCAN -> scan(aggregate);
+        };
+    }
+
+    private PlanNode join(Aggregate aggregate, JoinLogit.Joined joined) {
+        PlanNode.JoinedPass pass =
+                new PlanNode.JoinedPass(joined.fragment(), joined.sum(), groups.mapOf(joined.fragment()));
+        return new Assemble(
+                List.of(new Combine(pass, joined.sum().rows().sites())),
+                values -> joined.valueOf(aggregate.written(), values.getFirst()),
+                false);
     }
 
     private PlanNode atCentre(Aggregate aggregate, GramDecision decision) {

@@ -8,7 +8,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -134,6 +136,33 @@ public final class SeparateSites {
             }
         }
         return new Matrix(whole.resultRows(), cols, cells);
+    }
+
+    /** Some of an expression's columns, by a recipe that reads one group's datasets. */
+    record Share(List<Integer> positions, RowExpr columns) {}
+
+    /**
+     * The two ways to deal the columns out to two groups, of which the first also gets those that read no dataset. There are none
+     * unless each column is one group's.
+     */
+    List<List<Share>> inTwo(RowExpr expr) {
+        Object[] owner = owners.of(expr);
+        List<Object> both =
+                Arrays.stream(owner).filter(any -> any != ANYONE).distinct().toList();
+        if (both.size() != 2 || both.contains(NO_ONE)) {
+            return List.of();
+        }
+        return Stream.of(both, both.reversed())
+                .map(order -> List.of(
+                        share(expr, order.getFirst(), col -> owner[col] != order.getLast()),
+                        share(expr, order.getLast(), col -> owner[col] == order.getLast())))
+                .toList();
+    }
+
+    /** It takes a {@code cbind} apart, so that a site sees its columns as the script wrote them. */
+    private Share share(RowExpr expr, Object owner, IntPredicate taken) {
+        int[] positions = IntStream.range(0, expr.cols()).filter(taken).toArray();
+        return new Share(Arrays.stream(positions).boxed().toList(), project(expr.only(positions), owner));
     }
 
     private record Columns(Object owner, int[] positions, RowExpr expr) {}

@@ -77,8 +77,11 @@ public record Announcement(
                 .toList();
         Optional<MaskedTerms> masked = Optional.of(announcement.getMasked())
                 .filter(_ -> announcement.hasMasked())
-                .map(terms ->
-                        new MaskedTerms(Set.copyOf(terms.getPeersList()), terms.getListens(), terms.getThreshold()));
+                .map(terms -> new MaskedTerms(
+                        Set.copyOf(terms.getPeersList()),
+                        terms.getListens(),
+                        terms.getThreshold(),
+                        terms.getDealersList().stream().map(SiteId::new).collect(Collectors.toSet())));
         return new Announcement(
                 new DataVersion(announcement.getVersion()),
                 holdings,
@@ -111,6 +114,8 @@ public record Announcement(
         masked.ifPresent(terms -> announcement.setMasked(Wire.MaskedTerms.newBuilder()
                 .addAllPeers(new TreeSet<>(terms.peers()))
                 .setListens(terms.listens())
+                .addAllDealers(
+                        terms.dealers().stream().map(SiteId::name).sorted().toList())
                 .setThreshold(terms.threshold())));
         return announcement.build();
     }

@@ -26,7 +26,7 @@ public final class Masks {
     private final Cipher cipher;
     private byte[] stream = {};
 
-    private Masks(Lineage hash) {
+    Masks(Lineage hash) {
         byte[] key = HexFormat.of().parseHex(hash.toString());
         try {
             cipher = Cipher.getInstance("AES/CTR/NoPadding");
@@ -57,12 +57,6 @@ public final class Masks {
                 .add(deal.getRows())
                 .add(deal.getPeerCols())
                 .build());
-    }
-
-    /** The pad that two sites share and the dealer lacks. It is fresh if either seed is. */
-    public static Masks agreed(ByteString callerSeed, ByteString hostSeed) {
-        return new Masks(
-                Lineage.of("pad").add(hex(callerSeed)).add(hex(hostSeed)).build());
     }
 
     /** One of the streams of a site's supplies. It is fresh if the site's ticket is, whatever seed the dealer chose. */
@@ -102,8 +96,13 @@ public final class Masks {
         masks.read(next(masks.bytes()));
     }
 
+    /** Overwrites one column. The stream gives the same cells however the rows are cut into blocks. */
+    void fillColumn(RingMatrix masks, int col) {
+        masks.readColumn(next(masks.rows() * RingMatrix.CELL_BYTES), col);
+    }
+
     /** The next call overwrites the array, which may be longer than was asked for. */
-    private byte[] next(int bytes) {
+    byte[] next(int bytes) {
         if (stream.length < bytes) {
             stream = new byte[bytes];
         }
@@ -120,7 +119,7 @@ public final class Masks {
         return stream;
     }
 
-    private static String hex(ByteString seed) {
+    static String hex(ByteString seed) {
         if (seed.size() != SEED_BYTES) {
             throw new IllegalArgumentException("a seed has " + SEED_BYTES + " bytes");
         }

@@ -46,7 +46,7 @@ class MasksTest {
 
     @Test
     void aShortSeedIsRefused() {
-        assertThatThrownBy(() -> Masks.agreed(Masks.freshSeed(), ByteString.EMPTY))
+        assertThatThrownBy(() -> new SharedSeed(Masks.freshSeed(), ByteString.EMPTY))
                 .isInstanceOf(IllegalArgumentException.class);
     }
 

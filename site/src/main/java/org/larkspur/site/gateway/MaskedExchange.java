@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.larkspur.algebra.catalog.MaskedTerms;
@@ -31,12 +32,14 @@ public interface MaskedExchange extends AutoCloseable {
      * The parts of a site that its exchanges use.
      *
      * @param partners where peers listen; this site does too if it is among them
+     * @param dealers those of the partners that deal joined sums; this site does too if it is among them
      * @param markFolder outlives the state disk
      * @param cores how many it may keep busy while no other job runs
      */
     record Site(
             Credentials credentials,
             Map<SiteId, InetSocketAddress> partners,
+            Set<SiteId> dealers,
             Path markFolder,
             SiteStore store,
             Evaluator evaluator,
@@ -80,6 +83,9 @@ public interface MaskedExchange extends AutoCloseable {
      */
     CompletableFuture<AdditiveShare> multiply(
             Wire.Deal deal, Purpose purpose, Work work, CompletableFuture<Verdict> gate, BooleanSupplier wanted);
+
+    /** What the attempt's steps leave for its later ones is dropped once this says that it is no longer open. */
+    void keepWhile(AttemptId attempt, BooleanSupplier isOpen);
 
     @Override
     void close();

@@ -73,12 +73,13 @@ final class MaskedSteps {
         Supplier<Optional<Refusal>> objectionNow =
                 () -> permit.objection().or(() -> joins.orElseThrow().objectionTo(deal, purpose, work));
         long begun = peers.now();
+        joins.orElseThrow().keepWhile(stamp.attempt(), () -> !lease.hasEnded());
         var _ = joins.orElseThrow()
                 .multiply(deal, purpose, work, step.verdicts().thenApply(List::getFirst), wanted)
                 .whenComplete((share, failure) -> {
                     boolean due = wanted.getAsBoolean();
                     running.remove(stamp.attempt(), stamp);
-                    Duration apart = noteEnd(deal.getPeer(), begun, failure, due);
+                    Duration apart = noteEnd(linkOf(deal), begun, failure, due);
                     if (!site.mayServe()) {
                         outbox.close();
                     } else if (due) {
@@ -98,6 +99,11 @@ final class MaskedSteps {
 
     void callOff(Stamp stamp) {
         running.remove(stamp.attempt(), stamp);
+    }
+
+    /** A dealer that is down says nothing of the link that a product needs. */
+    private static String linkOf(Wire.Deal deal) {
+        return deal.hasJoined() ? deal.getPeer() + " and a dealer" : deal.getPeer();
     }
 
     /** Returns how long the outage has lasted. A try that found no room, or was called off unanswered, says nothing of the link. */

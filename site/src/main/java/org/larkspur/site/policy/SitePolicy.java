@@ -32,6 +32,9 @@ import org.larkspur.protocol.disk.JsonFile;
  *     aggregates. On 2.1 million rows the first such job took 114 s and 12.2 GB on one
  *     link. Name a site only if the coordinator can be trusted not to collude with it.
  *     See journal/0005 and journal/0064
+ * @param dealers those that may deal the masks of a joined sum, or {@code "*"} for all that the configuration lists as dealers.
+ *     Naming one gains logits on two sites' columns. There are usually none, because a dealer that colludes with the other site
+ *     can read this one's rows. See journal/5800
  * @param segments by dataset and column, where a procedure's cohort may be cut: at numbers or dates, or else by levels
  * @param foldSeeds those of the folds by which it may be cut
  * @param derived by dataset, formulas that a procedure may take as columns, besides the usual ones
@@ -45,6 +48,7 @@ public record SitePolicy(
         Set<String> datasets,
         Set<String> scripts,
         Set<String> maskedJoinsWith,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> dealers,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Map<String, List<String>>> segments,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Long> foldSeeds,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> derived,
@@ -83,6 +87,7 @@ public record SitePolicy(
         analysts = Set.copyOf(analysts);
         datasets = Set.copyOf(datasets);
         maskedJoinsWith = Set.copyOf(maskedJoinsWith);
+        dealers = Set.copyOf(dealers);
         foldSeeds = Set.copyOf(foldSeeds);
         segments.values().forEach(columns -> columns.values().forEach(cuts -> cuts.forEach(SitePolicy::cut)));
         Stream.of(derived, weights)
@@ -104,6 +109,7 @@ public record SitePolicy(
                 datasets,
                 scripts,
                 maskedJoinsWith,
+                Set.of(),
                 Map.of(),
                 Set.of(),
                 Map.of(),
@@ -117,6 +123,8 @@ public record SitePolicy(
                 file,
                 SitePolicy.class,
                 Map.of(
+                        "dealers",
+                        Set.of(),
                         "segments",
                         Map.of(),
                         "fold_seeds",
@@ -174,6 +182,10 @@ public record SitePolicy(
         return maskedJoinsWith.contains(ALL) || maskedJoinsWith.contains(peer.name());
     }
 
+    public boolean trustsDealer(SiteId dealer) {
+        return dealers.contains(ALL) || dealers.contains(dealer.name());
+    }
+
     /** The same terms, with a threshold of at least so many rows. */
     public SitePolicy raisedTo(int rows) {
         return rows > threshold
@@ -183,6 +195,7 @@ public record SitePolicy(
                         datasets,
                         scripts,
                         maskedJoinsWith,
+                        dealers,
                         segments,
                         foldSeeds,
                         derived,
@@ -192,13 +205,14 @@ public record SitePolicy(
                 : this;
     }
 
-    public SitePolicy withMaskedJoins(Set<String> peers) {
+    public SitePolicy withMaskedJoins(Set<String> peers, Set<String> trustedDealers) {
         return new SitePolicy(
                 threshold,
                 analysts,
                 datasets,
                 scripts,
                 peers,
+                trustedDealers,
                 segments,
                 foldSeeds,
                 derived,
@@ -225,6 +239,7 @@ public record SitePolicy(
                 datasets,
                 admitted,
                 maskedJoinsWith,
+                dealers,
                 segments,
                 foldSeeds,
                 derived,
@@ -241,6 +256,7 @@ public record SitePolicy(
     SitePolicy closed() {
         return new SitePolicy(
                 threshold,
+                Set.of(),
                 Set.of(),
                 Set.of(),
                 Set.of(),

@@ -26,6 +26,7 @@ class LenderCountTest {
                 Set.of("*"),
                 Set.of(scripts),
                 Set.of(),
+                Set.of(),
                 Map.of(),
                 Set.of(),
                 Map.of(),

@@ -1,0 +1,48 @@
+package org.larkspur.algebra.fragment;
+
+import java.util.Optional;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+
+/**
+ * {@code t(columns) %*% (sigmoid(columns %*% coefficients) - label)}, in the one spelling that joined sums use. The planner asks
+ * for it over two sites' columns. Each site is sent it over its own, so that its policy and gate judge the very columns, label and
+ * coefficients that it then brings.
+ */
+public record LogitGradient(Cohort cohort, RowExpr columns, Matrix coefficients, RowExpr label) {
+    /** Empty if the fragment is spelled otherwise. A perturbed product gives its moved coefficients. */
+    public static Optional<LogitGradient> of(Fragment fragment) {
+        if (!(fragment instanceof Fragment.Cross(Cohort cohort, RowExpr columns, RowExpr residual)
+                && residual.cols() == 1
+                && residual.op().unperturbed().equals(new RowOp.Binary(BinaryOp.SUBTRACT))
+                && residual.input(0).op().unperturbed().equals(new RowOp.Unary(UnaryOp.SIGMOID)))) {
+            return Optional.empty();
+        }
+        RowExpr score = residual.input(0).input(0);
+        if (!(score.op().unperturbed() instanceof RowOp.Product(Matrix factor)
+                && score.input(0).equals(columns))) {
+            return Optional.empty();
+        }
+        Matrix coefficients = score.op() instanceof RowOp.Perturbed perturbed
+                        && perturbed.how().movesWeights(factor)
+                ? perturbed.how().weights(factor)
+                : factor;
+        return Optional.of(new LogitGradient(cohort, columns, coefficients, residual.input(1)));
+    }
+
+    public Fragment.Cross fragment() {
+        return new Fragment.Cross(
+                cohort,
+                columns,
+                columns.times(coefficients).map(UnaryOp.SIGMOID).zip(BinaryOp.SUBTRACT, label));
+    }
+
+    /** The same sum without the curve. It is the same for all coefficients. */
+    public Fragment.Sums columnSums() {
+        return new Fragment.Sums(cohort, columns);
+    }
+}

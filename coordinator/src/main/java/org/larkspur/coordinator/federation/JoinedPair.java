@@ -1,0 +1,145 @@
+package org.larkspur.coordinator.federation;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.LogitGradient;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.masked.Dealer;
+import org.larkspur.coordinator.masked.Pairing;
+import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.kernels.ring.SharedSigmoid;
+import org.larkspur.planner.masked.JoinedSum;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.masked.FixedPoint;
+import org.larkspur.protocol.masked.TicketMasks;
+
+/**
+ * One lender's joined sums over one set of columns, within one job. Its steps are an attempt of their own, under which the two
+ * sites keep their tickets. Whatever breaks a try, the next begins with a new stream, from the next dealer that both sites name.
+ * For one thread at a time.
+ */
+final class JoinedPair implements AutoCloseable {
+    private final MaskedBuilds builds;
+    private final RoundTrips trips;
+    private final Pairing pairing;
+    private final StepAuthor author;
+    private final JobId job;
+    private final List<SiteId> dealers;
+    private int brokenTries;
+    private int nextTicket = TicketMasks.TICKETS;
+    private Wire.Stamp spentUnder = Wire.Stamp.getDefaultInstance();
+
+    /** @param trips are closed with it */
+    JoinedPair(
+            MaskedBuilds builds,
+            RoundTrips trips,
+            Pairing pairing,
+            StepAuthor author,
+            JobId job,
+            List<SiteId> dealers) {
+        this.builds = builds;
+        this.trips = trips;
+        this.pairing = pairing;
+        this.author = author;
+        this.job = job;
+        this.dealers = dealers;
+    }
+
+    /** The gradient over the lender's rows as that lender's answer, or else the refusal of one of the two sites. */
+    Map.Entry<SiteId, Answer> pass(JoinedSum sum) throws InterruptedException {
+        Function<Pairing.Party, LogitGradient> sides =
+                party -> party.equals(pairing.caller()) ? sum.lenders() : sum.partners();
+        SiteId lender = pairing.caller().site();
+        try {
+            Optional<PairSteps.Replies> settled = builds.settle(trips, pairing, author, steps -> tryOnce(steps, sides));
+            if (settled.isEmpty()) {
+                return Map.entry(lender, Refusal.DEALER_OR_PEER_LOST);
+            }
+            PairSteps.Replies replies = settled.get();
+            return replies.refusal().orElse(null) instanceof PairSteps.Refused(SiteId site, Refusal refusal)
+                    ? Map.entry(site, refusal)
+                    : Map.entry(lender, open(sum, replies.shareOf(pairing.caller()), replies.shareOf(pairing.host())));
+        } catch (IllegalArgumentException | ArithmeticException e) {
+            throw PairSteps.sharesDoNotAddUp(pairing);
+        }
+    }
+
+    Federation.Traffic traffic() {
+        return trips.traffic();
+    }
+
+    @Override
+    public void close() {
+        trips.close();
+    }
+
+    private PairSteps.Replies tryOnce(PairSteps steps, Function<Pairing.Party, LogitGradient> sides)
+            throws InterruptedException {
+        if (nextTicket >= TicketMasks.TICKETS) {
+            PairSteps.Replies streamed = steps.ask(
+                    party -> sides.apply(party).columnSums(),
+                    (party, _) -> dealTo(party, joined().setStream(Wire.Nothing.getDefaultInstance())));
+            if (!streamed.areShares()) {
+                return noted(streamed);
+            }
+            nextTicket = 0;
+        }
+        return noted(steps.ask(party -> sides.apply(party).fragment(), this::spendTicket));
+    }
+
+    private PairSteps.Replies noted(PairSteps.Replies replies) {
+        if (replies.refusal().isEmpty() && !replies.areShares()) {
+            brokenTries++;
+            nextTicket = TicketMasks.TICKETS;
+        }
+        return replies;
+    }
+
+    /** A round trip that is repeated takes the next ticket, since one of the sites may have spent the last. */
+    private Wire.Deal spendTicket(Pairing.Party party, Wire.Stamp stamp) {
+        if (!stamp.equals(spentUnder)) {
+            spentUnder = stamp;
+            nextTicket++;
+        }
+        return dealTo(party, joined().setTicket(nextTicket - 1));
+    }
+
+    private Wire.Joined.Builder joined() {
+        return Wire.Joined.newBuilder()
+                .setDealer(dealers.get(brokenTries % dealers.size()).name());
+    }
+
+    private Wire.Deal dealTo(Pairing.Party party, Wire.Joined.Builder step) {
+        return Dealer.assignmentOf(pairing, party, job).setJoined(step).build();
+    }
+
+    /** The dealer's term is in the two shares already. */
+    private static Cells open(JoinedSum sum, Wire.Share lenders, Wire.Share partners) {
+        int own = sum.lenders().columns().cols();
+        int theirs = sum.partners().columns().cols();
+        RingMatrix total = cellsOf(lenders, own, theirs);
+        total.add(cellsOf(partners, theirs, own));
+        double[] cells = new double[own + theirs];
+        for (int col = 0; col < cells.length; col++) {
+            int exponent = col < own ? lenders.getExponents(col) : partners.getExponents(col - own);
+            cells[col] = FixedPoint.decode(total.get(col, 0), exponent, SharedSigmoid.BITS);
+        }
+        return new Cells(Matrix.column(cells));
+    }
+
+    private static RingMatrix cellsOf(Wire.Share share, int ownCols, int peersCols) {
+        RingMatrix cells = new RingMatrix(ownCols + peersCols, 1);
+        if (share.getCells().size() != cells.bytes() || share.getExponentsCount() != ownCols) {
+            throw new IllegalArgumentException("a share of the wrong shape");
+        }
+        cells.read(share.getCells().toByteArray());
+        return cells;
+    }
+}

@@ -1,0 +1,79 @@
+package org.larkspur.gate.joint;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.LogitGradient;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.RowStream;
+import org.larkspur.gate.Rules;
+import org.larkspur.kernels.ring.RingMatrix;
+
+/** A site's columns on the rows of one pairing, certified for joined sums. Only the {@link JoinedGate} can make them. */
+public final class JoinedColumns {
+    /**
+     * What the passes need of one column's survey.
+     *
+     * @param unit the least power of two that no cell exceeds
+     * @param twoLargest an upper bound on the sum of so many magnitudes, in that unit, as {@code leading} is for rule 4's other test
+     */
+    record Column(int exponent, double mean, double unit, double twoLargest, double leading, long nonZero) {}
+
+    final Fragment.Sums side;
+    final Rules rules;
+    final List<Column> columns;
+
+    /** For the lender's columns and then the partner's: the power of two of the cover's deviation, in the sum's last place. */
+    final List<Integer> coverBits;
+
+    JoinedColumns(Fragment.Sums side, Rules rules, List<Column> columns, List<Integer> coverBits) {
+        this.side = side;
+        this.rules = rules;
+        this.columns = columns;
+        this.coverBits = coverBits;
+    }
+
+    /** Whether the gradient is over these very columns and rows, and their certificate holds under those rules. */
+    public boolean serve(LogitGradient gradient, Rules now) {
+        return side.equals(gradient.columnSums()) && rules.equals(now);
+    }
+
+    /** One pass over the cells in fixed point, for one thread. Every pass gets the same cells. */
+    public CellReader readCells(Function<List<RowExpr>, RowStream> range) {
+        return new CellReader(operand(side, range).read());
+    }
+
+    static MaskedOperand operand(Fragment.Sums side, Function<List<RowExpr>, RowStream> range) {
+        return new MaskedOperand(
+                range,
+                new Fragment.Moments(side.cohort(), side.input(), RowExpr.ONE, RowExpr.ONE),
+                new double[side.resultCols()]);
+    }
+
+    public final class CellReader implements AutoCloseable {
+        private final MaskedOperand.RowReader rows;
+        private final double[] scales = new double[columns.size()];
+        private final long[] checksums = new long[columns.size()];
+
+        private CellReader(MaskedOperand.RowReader rows) {
+            this.rows = rows;
+            Arrays.setAll(scales, col -> Math.scalb(1.0, columns.get(col).exponent));
+        }
+
+        public void next(RingMatrix block) {
+            rows.encode(scales, block);
+            block.hashColumnsInto(checksums);
+        }
+
+        /** Of the rows so far, however they were cut into blocks. It never leaves the site. */
+        public List<Long> checksums() {
+            return Arrays.stream(checksums).boxed().toList();
+        }
+
+        @Override
+        public void close() {
+            rows.close();
+        }
+    }
+}

@@ -1,0 +1,196 @@
+package org.larkspur.gate.joint;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.LogitGradient;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Cleared;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.RowStream;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.Verdict;
+import org.larkspur.kernels.ring.Reach;
+import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.protocol.PeerWire;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.masked.CpuThrottle;
+import org.larkspur.protocol.masked.MaskedProductShape;
+
+/**
+ * Judges a logistic gradient over a lender's and a partner's columns, together with the peer and before a value is masked. It
+ * leaves only if the same sum without the curve could, if each site's own gradient could, and if its {@link CurveFloor} passes
+ * rule 4. The lender is the site that calls.
+ */
+public final class JoinedGate {
+    /** The partner's mean score is told in steps of this size. */
+    private static final double CENTRE_STEP = 0.25;
+
+    /** What is done under masks, once for the columns. */
+    public interface Streaming {
+        void stream(JoinedColumns certified) throws IOException, InterruptedException;
+    }
+
+    /** What is done under masks for each gradient. */
+    public interface Passing {
+        /** This site's share of the lender's cells and then the partner's, as one column that is uniform by itself. */
+        RingMatrix pass(Supplier<ScoreReader> scores, Reach reach) throws IOException, InterruptedException;
+    }
+
+    private final MaskedProductShape shape;
+    private final Rules rules;
+    private final Function<List<RowExpr>, RowStream> range;
+    private final JointGate.Peer peer;
+    private final CpuThrottle throttle;
+
+    /**
+     * @param shape that of a masked product of the two sites' columns
+     * @param rules the stricter of the two sites'
+     * @param range evaluates expressions on the sum's rows
+     */
+    public JoinedGate(
+            MaskedProductShape shape,
+            Rules rules,
+            Function<List<RowExpr>, RowStream> range,
+            JointGate.Peer peer,
+            CpuThrottle throttle) {
+        this.shape = shape;
+        this.rules = rules;
+        this.range = range;
+        this.peer = peer;
+        this.throttle = throttle;
+    }
+
+    /**
+     * Settles rules 3 and 5 for all coefficients, since the curve is never zero. The partner's columns must pass as a masked
+     * product with the lender's cohort would.
+     *
+     * @param verdict on the side, as if a job had asked for it
+     * @return a share without cells, or an order for the supplies of a secret count
+     * @throws Declined if a rule is broken, or cannot be shown to hold
+     */
+    public AdditiveShare prepare(
+            Fragment.Sums side, Verdict verdict, RowParts parts, JointGate.Counting counting, Streaming streaming)
+            throws IOException, InterruptedException {
+        requireCleared(verdict);
+        require(peer.calls() || side.cohort().filters().isEmpty());
+        JointGate joint =
+                new JointGate(new MaskedProductShape(shape.rows(), 2, shape.hostCols()), rules, parts, peer, throttle);
+        Survey own = joint.survey(JoinedColumns.operand(side, range));
+        Survey shown = peer.calls()
+                ? joint.survey(JoinedColumns.operand(new Fragment.Sums(side.cohort(), RowExpr.ONE), range))
+                : own;
+        Optional<AdditiveShare> order = joint.certify(shown, counting);
+        if (order.isPresent()) {
+            return order.get();
+        }
+        List<JoinedColumns.Column> columns =
+                IntStream.range(0, side.resultCols()).mapToObj(own::joined).toList();
+        streaming.stream(new JoinedColumns(side, rules, columns, agreeCover(columns)));
+        return new AdditiveShare(Wire.Share.getDefaultInstance(), 0, OptionalLong.empty());
+    }
+
+    /**
+     * @param verdict on the site's own gradient, as if a job had asked for it
+     * @throws Declined if a rule is broken, or cannot be shown to hold
+     */
+    public AdditiveShare release(JoinedColumns table, LogitGradient own, Verdict verdict, Passing passing)
+            throws IOException, InterruptedException {
+        requireCleared(verdict);
+        require(table.serve(own, rules));
+        double shift = agreeShift(table, own);
+        Supplier<ScoreReader> scores = () -> new ScoreReader(own, shift, range);
+        RingMatrix cells = passing.pass(scores, certify(survey(table, scores)));
+        cells.add(Cover.draw(table.coverBits));
+        Wire.Share.Builder share = Wire.Share.newBuilder().setCells(ByteString.copyFrom(cells.toBytes()));
+        table.columns.forEach(column -> share.addExponents(column.exponent()));
+        return new AdditiveShare(share.build(), cells.rows() + (long) table.columns.size(), minRows());
+    }
+
+    private List<Integer> agreeCover(List<JoinedColumns.Column> columns) throws IOException, InterruptedException {
+        List<Integer> own = columns.stream().map(Cover::bitsOf).toList();
+        List<Integer> theirs = peer.swap(
+                        "cover", PeerWire.Cover.newBuilder().addAllBits(own).build(), own.size(), minRows())
+                .getBitsList();
+        require(theirs.size() == (peer.calls() ? shape.hostCols() : shape.callerCols()) - 1
+                && theirs.stream().allMatch(bits -> bits >= 0 && bits <= Cover.MOST_BITS));
+        return (peer.calls()
+                        ? Stream.concat(own.stream(), theirs.stream())
+                        : Stream.concat(theirs.stream(), own.stream()))
+                .toList();
+    }
+
+    /** The mean of the partner's part moves into the lender's, which keeps the reach short and the floor high. */
+    private double agreeShift(JoinedColumns table, LogitGradient own) throws IOException, InterruptedException {
+        double mean = 0;
+        for (int col = 0; !peer.calls() && col < table.columns.size(); col++) {
+            mean += table.columns.get(col).mean() * own.coefficients().get(col, 0);
+        }
+        double centre = CENTRE_STEP * Math.rint(mean / CENTRE_STEP);
+        double heard = peer.swap(
+                        "centre", PeerWire.Centre.newBuilder().setScore(centre).build(), 1, minRows())
+                .getScore();
+        return peer.calls() ? heard : -centre;
+    }
+
+    private ScoreSurvey survey(JoinedColumns table, Supplier<ScoreReader> scores) throws InterruptedException {
+        ScoreSurvey survey = new ScoreSurvey(table, peer.calls());
+        try (ScoreReader reader = scores.get()) {
+            for (long first = 0; first < shape.rows(); first += shape.blockRowsFrom(first)) {
+                int rows = shape.blockRowsFrom(first);
+                throttle.work(() -> {
+                    for (int row = 0; row < rows; row++) {
+                        survey.measureNext(reader);
+                    }
+                });
+            }
+            reader.refusal().ifPresent(refusal -> {
+                throw Declined.because(refusal);
+            });
+        }
+        return survey;
+    }
+
+    private Reach certify(ScoreSurvey survey) throws IOException, InterruptedException {
+        Reach own = survey.reach();
+        PeerWire.Floor theirs = peer.swap(
+                "floor",
+                PeerWire.Floor.newBuilder()
+                        .addAllRows(survey.shown(shape.rows()))
+                        .setReach(own.size())
+                        .setNoRows(survey.isEmpty())
+                        .build(),
+                CurveFloor.STEPS,
+                minRows());
+        require(theirs.getRowsCount() == CurveFloor.STEPS
+                && theirs.getRowsList().stream().allMatch(count -> count >= 0 && count <= shape.rows()));
+        if (!theirs.getNoRows() && !survey.certifies(CurveFloor.of(theirs.getRowsList()), shape.rows())) {
+            throw Declined.because(Refusal.UNCERTIFIED_SUM);
+        }
+        return peer.calls() ? new Reach(theirs.getReach()) : own;
+    }
+
+    private OptionalLong minRows() {
+        return OptionalLong.of(rules.threshold());
+    }
+
+    private static void requireCleared(Verdict verdict) {
+        if (!(verdict instanceof Cleared)) {
+            throw Declined.because(verdict.answer() instanceof Refusal refusal ? refusal : Refusal.MALFORMED);
+        }
+    }
+
+    private static void require(boolean wellFormed) {
+        if (!wellFormed) {
+            throw Declined.because(Refusal.MALFORMED);
+        }
+    }
+}

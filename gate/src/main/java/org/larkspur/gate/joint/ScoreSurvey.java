@@ -1,0 +1,98 @@
+package org.larkspur.gate.joint;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.Variety;
+import org.larkspur.kernels.ring.Reach;
+
+/** What one pass over a site's part of the score shows, from which a joined sum is certified before it exists. */
+final class ScoreSurvey {
+    private final JoinedColumns table;
+    private final boolean lends;
+    private final CurveFloor curve = new CurveFloor();
+    private final List<CurveFloor> terms;
+    private final Variety scores;
+    private final Variety residuals;
+    private double peak;
+    private boolean hasRows;
+    private boolean hasOtherLabels;
+
+    ScoreSurvey(JoinedColumns table, boolean lends) {
+        this.table = table;
+        this.lends = lends;
+        this.terms =
+                Stream.generate(CurveFloor::new).limit(table.columns.size()).toList();
+        this.scores = new Variety(table.rules.threshold());
+        this.residuals = new Variety(table.rules.threshold());
+    }
+
+    void measureNext(ScoreReader reader) {
+        double score = reader.next();
+        if (!reader.inCohort()) {
+            return;
+        }
+        hasRows = true;
+        double label = reader.label();
+        hasOtherLabels |= label != 0 && label != 1;
+        peak = Math.max(peak, Math.abs(score));
+        if (Double.isFinite(score)) {
+            double floor = lends ? 1 / (1 + Math.exp(label == 1 ? score : -score)) : Math.exp(-Math.abs(score));
+            scores.add(score, 1);
+            residuals.add(label == 1 ? -floor : floor, 1);
+            curve.add(floor);
+            for (int col = 0; col < terms.size(); col++) {
+                terms.get(col)
+                        .add(floor
+                                * Math.abs(reader.cell(col))
+                                / table.columns.get(col).unit());
+            }
+        }
+    }
+
+    /**
+     * Only after the last row, or the time of a refusal would show where its row lies.
+     *
+     * @return the reach that this site needs
+     * @throws Declined if the site's own scores or labels are unfit
+     */
+    Reach reach() {
+        if (hasOtherLabels) {
+            throw Declined.because(Refusal.LABEL_NOT_BINARY);
+        } else if (table.rules.nearlyConstant(scores) || (lends && table.rules.nearlyConstant(residuals))) {
+            throw Declined.because(Refusal.NEARLY_CONSTANT);
+        }
+        return Reach.holding(lends && Double.isFinite(peak) ? 0 : peak)
+                .orElseThrow(() -> Declined.because(Refusal.SCORE_OUT_OF_RANGE));
+    }
+
+    boolean isEmpty() {
+        return !hasRows;
+    }
+
+    List<Long> shown(long all) {
+        return curve.shown(table.rules, all);
+    }
+
+    /** Rule 4 for each of this site's columns, in whatever order the peer's rows lie. No residual exceeds 1. */
+    boolean certifies(MagnitudeBound peers, long all) {
+        Rules rules = table.rules;
+        for (int col = 0; col < terms.size(); col++) {
+            JoinedColumns.Column column = table.columns.get(col);
+            MagnitudeBound own = terms.get(col).fine();
+            boolean passes = own.massBeyond(
+                            2, peers, all, rest -> !Rules.dominated(column.twoLargest(), column.twoLargest() + rest))
+                    && own.massBeyond(
+                            rules.leadingRows(),
+                            peers,
+                            all,
+                            rest -> rest > 0 && !rules.concentrated(column.leading(), rest, column.nonZero()));
+            if (column.nonZero() > 0 && !passes) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,72 @@
+package org.larkspur.planner.masked;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.MaskedTerms;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.SiteId;
+
+/** Counts a script's joined sums, one round trip at a time, and prices them. */
+public final class JoinedTally {
+    /** For each row of a pass: between lender and partner each way, and from the dealer to the lender at the least reach. */
+    public static final int BYTES_BETWEEN_SITES = 134;
+
+    public static final int BYTES_FROM_THE_DEALER = 158;
+
+    public static final int PASSES_OF_A_STREAM = 64;
+
+    /** Two connections are made, the floors are compared, and the first block takes four swaps. */
+    private static final int ROUND_TRIPS_OF_A_PASS = 10;
+
+    /** Stands for the dealer of sites that have named none. */
+    private static final SiteId SOME_DEALER = new SiteId("dealer");
+
+    private record Passes(JoinedSum example, long count) {}
+
+    private final Map<List<Fragment>, Passes> byColumns = new HashMap<>();
+
+    /** A gradient and its intercept are one pass. */
+    private final Set<JoinedSum> round = new HashSet<>();
+
+    public void add(JoinedSum sum) {
+        if (round.add(sum)) {
+            byColumns.merge(
+                    sum.columns(), new Passes(sum, 1), (known, _) -> new Passes(known.example, known.count + 1));
+        }
+    }
+
+    public void endRound() {
+        round.clear();
+    }
+
+    /** @param runs of the script, each of which makes its own passes */
+    public long roundTrips(int runs) {
+        return byColumns.values().stream().mapToLong(Passes::count).sum() * runs * ROUND_TRIPS_OF_A_PASS;
+    }
+
+    public void addTo(MaskedTraffic traffic, int runs, Map<SiteId, MaskedTerms> optIns) {
+        for (Passes passes : byColumns.values()) {
+            JoinedSum sum = passes.example;
+            SiteId partner = sum.rows().host();
+            long count = passes.count * runs;
+            long streams = Math.ceilDiv(count, PASSES_OF_A_STREAM);
+            for (Holding lender : sum.rows().callers().holdings()) {
+                SiteId dealer = sum.dealersOf(lender.site(), optIns).stream()
+                        .findFirst()
+                        .orElse(SOME_DEALER);
+                long column = streams * lender.rows() * MaskedTraffic.CELL_BYTES;
+                traffic.takeLinkToBeLike(dealer, partner);
+                traffic.carry(
+                        lender.site(), dealer, column * sum.lenders().columns().cols());
+                traffic.carry(partner, dealer, column * sum.partners().columns().cols());
+                traffic.carry(lender.site(), partner, count * lender.rows() * BYTES_BETWEEN_SITES);
+                traffic.carry(partner, lender.site(), count * lender.rows() * BYTES_BETWEEN_SITES);
+                traffic.carry(dealer, lender.site(), count * lender.rows() * BYTES_FROM_THE_DEALER);
+            }
+        }
+    }
+}

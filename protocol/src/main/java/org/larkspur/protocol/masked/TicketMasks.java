@@ -1,0 +1,94 @@
+package org.larkspur.protocol.masked;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.larkspur.kernels.ring.Reach;
+import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.kernels.ring.SigmoidMasks;
+import org.larkspur.kernels.ring.SigmoidSupplies;
+
+/**
+ * All that a site and the dealer draw from their seed for joined sums. A <i>ticket</i> is the number of one pass, and enters the
+ * key of each of its masks, so it must serve once.
+ */
+public record TicketMasks(SharedSeed seed) {
+    /** Each costs the stream a multiplication for every cell, at the dealer and at a site. */
+    public static final int TICKETS = 64;
+
+    /** The rows of a block of a pass: half a megabyte each way. */
+    public static final int PASS_ROWS = 4096;
+
+    /** One pass's draws, block after block. For one thread. */
+    public static final class Pass {
+        private final Masks sigmoid;
+        private final Masks supplies;
+        private final Masks residuals;
+
+        private Pass(SharedSeed seed, int ticket) {
+            sigmoid = seed.masks("sigmoid", ticket);
+            supplies = seed.masks("supplies", ticket);
+            residuals = residualMasks(seed, ticket);
+        }
+
+        public SigmoidMasks sigmoid(int rows) {
+            return SigmoidMasks.draw(rows, sigmoid::fill);
+        }
+
+        /** Only the partner's are drawn. */
+        public SigmoidSupplies supplies(int rows, Reach reach) {
+            return SigmoidSupplies.of(supplies.next(SigmoidSupplies.bytes(rows, reach)), rows, reach);
+        }
+
+        /** What the site takes off its shares of the residuals, before its peer multiplies them. */
+        public RingMatrix residuals(int rows) {
+            RingMatrix masks = new RingMatrix(rows, 1);
+            residuals.fillColumn(masks, 0);
+            return masks;
+        }
+    }
+
+    /** The residuals' masks of all the tickets, a column each, which the stream multiplies with the peer's columns. */
+    public static final class Ahead {
+        private final List<Masks> tickets;
+
+        private Ahead(SharedSeed seed) {
+            tickets = IntStream.range(0, TICKETS)
+                    .mapToObj(ticket -> residualMasks(seed, ticket))
+                    .toList();
+        }
+
+        public void fill(RingMatrix block) {
+            for (int ticket = 0; ticket < TICKETS; ticket++) {
+                tickets.get(ticket).fillColumn(block, ticket);
+            }
+        }
+    }
+
+    /** The rows of the stream's block that starts at this row, for a table of so many columns. */
+    public static int streamRows(long rows, int cols, long first) {
+        return new MaskedProductShape(rows, cols, TICKETS).blockRowsFrom(first);
+    }
+
+    public static int passRows(long rows, long first) {
+        return (int) Math.min(PASS_ROWS, rows - first);
+    }
+
+    public Pass pass(int ticket) {
+        return new Pass(seed, ticket);
+    }
+
+    public Ahead ahead() {
+        return new Ahead(seed);
+    }
+
+    /** What the dealer adds to its term before it sends that to the site's peer, and the site takes off its own. */
+    public RingMatrix padOfTerm(int peersCols) {
+        RingMatrix pad = new RingMatrix(peersCols, TICKETS);
+        seed.masks("term", 0).fill(pad);
+        return pad;
+    }
+
+    private static Masks residualMasks(SharedSeed seed, int ticket) {
+        return seed.masks("residuals", ticket);
+    }
+}
