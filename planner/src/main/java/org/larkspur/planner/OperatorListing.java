@@ -171,6 +171,7 @@ final class OperatorListing {
             }
             case PlanNode.JoinedPass pass -> {
                 long times = timesOf(pass.fragment(), aggregate);
+                times *= pass.gradients();
                 List<Row> steps = listRows(aggregate.written().roots(), line, times);
                 yield add(pass, line, "joined sum", shapeOf(pass.fragment()), steps, times);
             }
@@ -277,6 +278,7 @@ final class OperatorListing {
             case Fragment.Cross _, Fragment.KeptGramProduct _ -> "cross product";
             case Fragment.LogisticPath _ -> "gradients along a path";
             case Fragment.Curvature _ -> "bound on the curvature";
+            case Fragment.LogitFit _ -> "logit fit";
         };
     }
 

@@ -14,6 +14,7 @@ import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.masked.MaskedProductShape;
 import org.larkspur.protocol.masked.TicketMasks;
 import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.boundary.ScriptPolicy;
 import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.policy.SitePolicy;
 
@@ -52,7 +53,8 @@ record DealerCall(Purpose purpose, Key key, boolean byLender, int cols, Optional
                 new Purpose(
                         new AnalystId(call.getAnalyst()),
                         Identifiers.decode(call.getLogged()),
-                        dealer.store().current().version()),
+                        dealer.store().current().version(),
+                        dealer.policy().current().needsApprovals() ? ScriptPolicy.APPROVED : ScriptPolicy.ANY),
                 key,
                 byLender,
                 (byLender ? shape.callerCols() : shape.hostCols()) - 1,

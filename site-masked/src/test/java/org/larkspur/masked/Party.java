@@ -134,7 +134,12 @@ final class Party implements AutoCloseable {
     }
 
     CompletableFuture<AdditiveShare> multiply(Stamp stamp, Wire.Deal deal, BooleanSupplier wanted) {
-        Work work = new Work(List.of(side), Set.of());
+        return take(stamp, deal, side, wanted);
+    }
+
+    CompletableFuture<AdditiveShare> take(Stamp stamp, Wire.Deal deal, Fragment fragment, BooleanSupplier wanted) {
+        joins.keepWhile(stamp.attempt(), wanted);
+        Work work = new Work(List.of(fragment), Set.of());
         return joins.multiply(
                 deal,
                 new Purpose(ADA, stamp, version()),

@@ -60,6 +60,7 @@ public final class CanonicalText {
             case Fragment.KeptGramProduct product -> "kept table times " + of(product.factor(), bound);
             case Fragment.LogisticPath _ -> "logistic gradients along a path";
             case Fragment.Curvature _ -> "bound on the curvature";
+            case Fragment.LogitFit _ -> "logit on joined columns";
         };
         return kind + " over " + fragment.cohort().base();
     }

@@ -190,6 +190,31 @@ public sealed interface Fragment {
         }
     }
 
+    /**
+     * The coefficients at which the logistic loss plus {@code sum(ridge * w ^ 2) / 2} is least, for a design over two sites'
+     * columns. No site is sent it: the coordinator asks for gradients until it has the answer. That has the coefficients, then the
+     * relative distance between the ends of two descents, and then the number of gradients.
+     *
+     * @param start only guides the search, as {@code curvature} does, so neither is part of the lineage
+     * @param curvature a guess at the loss's Hessian. The columns should be standardized, so that its diagonal is even
+     */
+    record LogitFit(Cohort cohort, RowExpr design, RowExpr label, Matrix ridge, Matrix start, Matrix curvature)
+            implements Fragment {
+        public LogitGradient gradientAt(Matrix coefficients) {
+            return new LogitGradient(cohort, design, Matrix.column(coefficients.values()), label);
+        }
+
+        @Override
+        public List<RowExpr> operands() {
+            return List.of(design, label);
+        }
+
+        @Override
+        public LogitFit with(Cohort cohort, List<RowExpr> operands) {
+            return new LogitFit(cohort, operands.get(0), operands.get(1), ridge, start, curvature);
+        }
+    }
+
     /** The operands and the filters. */
     default List<RowExpr> roots() {
         List<RowExpr> roots = new ArrayList<>(operands());
@@ -210,6 +235,7 @@ public sealed interface Fragment {
                         .add(path.points().lineage())
                         .add(path.terms().lineage());
             case Curvature _ -> Lineage.of("curvature");
+            case LogitFit fit -> Lineage.of("logit fit").add(fit.ridge().lineage());
         };
         operands().forEach(operand -> hash.add(operand.lineage()));
         return hash.add(cohort().lineage()).build();
@@ -223,6 +249,7 @@ public sealed interface Fragment {
             case KeptGramProduct product -> product.left().cols();
             case LogisticPath path -> path.points().count();
             case Curvature _ -> 1;
+            case LogitFit fit -> fit.design().cols() + 2;
         };
     }
 
@@ -235,6 +262,7 @@ public sealed interface Fragment {
             case KeptGramProduct product -> product.factor().cols();
             case LogisticPath path -> path.design().cols() + 3;
             case Curvature _ -> 3;
+            case LogitFit _ -> 1;
         };
     }
 }

@@ -44,6 +44,7 @@ public final class PlainEvaluator {
             case Fragment.Extremes extremes -> new Cells(extremes(extremes, data));
             case Fragment.Cross cross -> new Cells(cross(cross, data));
             case Fragment.LogisticPath path -> new Cells(PlainDescent.path(path, operandsInCohort(path, data)));
+            case Fragment.LogitFit _ -> throw new IllegalArgumentException("a fit is made of gradients");
             case Fragment.Curvature curvature -> {
                 List<Matrix> operands = operandsInCohort(curvature, data);
                 yield new Cells(PlainDescent.curvature(operands.get(0), operands.get(1)));

@@ -58,6 +58,7 @@ final class Combine {
             case Fragment.Extremes extremes ->
                 new Combined.Exact(
                         new Reply.Value(extreme(partials.cells(), extremes.greatest() ? BinaryOp.MAX : BinaryOp.MIN)));
+            case Fragment.LogitFit _ -> throw new IllegalArgumentException("no site is sent a whole fit");
             case Fragment.Moments moments -> table(moments, partials.tables(), rows);
         };
     }

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.larkspur.accuracy.AccuracyCheck;
 import org.larkspur.accuracy.AccuracyVerdict;
 import org.larkspur.accuracy.ReplyLog;
+import org.larkspur.accuracy.fit.FitReplies;
 import org.larkspur.accuracy.loops.ProvenLoop;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Submission;
@@ -81,7 +82,8 @@ public final class Driver implements Engine {
         rehearsed.take(submission).ifPresent(planner::learnFrom);
         try (CentralCores.Share share = cores.shareOf(MemoryAccount.current())) {
             ReplyLog log = new ReplyLog(
-                    recovery.replies(share.whileAsking(new SiteReplies(federation, combine))), MOST_BYTES_LOGGED);
+                    new FitReplies(recovery.replies(share.whileAsking(new SiteReplies(federation, combine)))),
+                    MOST_BYTES_LOGGED);
             return ScopedValue.where(MemoryAccount.OF_JOB, share)
                     .call(() -> run(attempt, planner, forcing, options, log));
         } catch (LarkspurException failure) {

@@ -7,6 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -64,8 +65,10 @@ final class MemoryConsortium implements Consortium {
     boolean tellsBalances;
     boolean admitsRangeChecks = true;
     SiteRates rates = SiteRates.ASSUMED;
+    double noise = 1e-10;
     int roundTrips;
     int rangeChecks;
+    int joinedSums;
     int mostKept;
     int largestRecipe;
     Predicate<Fragment> refuses = _ -> false;
@@ -90,9 +93,10 @@ final class MemoryConsortium implements Consortium {
         return this;
     }
 
-    MemoryConsortium optingIn() {
+    MemoryConsortium optingIn(SiteId... dealers) {
         sites.keySet()
-                .forEach(site -> optIns.put(site, new MaskedTerms(Set.of("*"), site.equals(PARTNER), 1, Set.of())));
+                .forEach(site ->
+                        optIns.put(site, new MaskedTerms(Set.of("*"), site.equals(PARTNER), 1, Set.of(dealers))));
         return this;
     }
 
@@ -226,7 +230,7 @@ final class MemoryConsortium implements Consortium {
 
     private Answer answer(SiteId site, Fragment fragment, Map<Lineage, RowExpr> before, Map<Lineage, RowExpr> held) {
         if (!sites.get(site).keySet().containsAll(RowExpr.datasetsOf(fragment.roots()))) {
-            return maskedProduct((Fragment.Moments) fragment, site);
+            return fragment instanceof Fragment.Moments table ? maskedProduct(table, site) : joinedSum(fragment, site);
         }
         if (refuses.test(fragment)) {
             return Refusal.DOMINATED_CELL;
@@ -303,6 +307,19 @@ final class MemoryConsortium implements Consortium {
         MomentTable table = (MomentTable) PlainEvaluator.evaluate(moments, pooled);
         Matrix zeros = Matrix.filled(moments.resultRows(), moments.resultCols(), 0);
         return site.equals(PARTNER) ? table : new MomentTable(table.leftPivot(), table.rightPivot(), zeros);
+    }
+
+    /** Likewise, and with about the noise that the sites add. */
+    private Answer joinedSum(Fragment gradient, SiteId site) {
+        Matrix sums = ((Cells) PlainEvaluator.evaluate(gradient, pooled)).values();
+        if (!site.equals(PARTNER)) {
+            return new Cells(Matrix.filled(sums.rows(), 1, 0));
+        }
+        Random cover = new Random(++joinedSums);
+        return refuses.test(gradient)
+                ? Refusal.UNCERTIFIED_SUM
+                : new Cells(
+                        Cellwise.tabulate(sums.rows(), 1, (row, _) -> sums.get(row, 0) + noise * cover.nextGaussian()));
     }
 
     private MomentTable withholdRareCells(Fragment.Moments moments, MomentTable table, SiteId site) {

@@ -33,6 +33,7 @@ public final class Library {
         LevelSets.defineIn(this);
         Resampling.defineIn(this);
         RowLocations.defineIn(this);
+        JoinedFit.defineIn(this);
         Probes.defineIn(this);
         KeyedNumbers.defineIn(this);
         LoopRanges.defineIn(this);

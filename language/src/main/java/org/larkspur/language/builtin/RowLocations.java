@@ -58,6 +58,9 @@ final class RowLocations {
 
     private static Value isLocal(Call call) {
         Graph graph = call.graph();
+        if (call.all().stream().allMatch(value -> Conversions.unwrapped(value) instanceof Central)) {
+            return Central.truth(true);
+        }
         FederationMap home = homeOf(graph, rows(call, call.value("X")));
         return Central.truth(call.all().stream()
                 .map(value -> rows(call, value))
@@ -162,7 +165,7 @@ final class RowLocations {
         return graph.need(rows.columns().expr(graph));
     }
 
-    private static Rows rows(Call call, Value value) {
+    static Rows rows(Call call, Value value) {
         if (Conversions.unwrapped(value) instanceof Rows rows && !rows.transposed()) {
             return rows;
         }

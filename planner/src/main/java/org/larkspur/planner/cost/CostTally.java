@@ -69,7 +69,11 @@ public final class CostTally {
             }
             case PlanNode.Combine combine
             when combine.partials() instanceof PlanNode.JoinedPass pass -> {
-                joined.add(pass.sum());
+                if (pass.fragment() instanceof Fragment.LogitFit) {
+                    joined.addFit(pass.sum());
+                } else {
+                    joined.addGradient(pass.sum());
+                }
                 int cols = pass.fragment().resultRows();
                 round.add(new Item(new Load(pass.sum().rows().callers(), 0, cols, 0, 4.0 * cols, cols), pass, node));
             }

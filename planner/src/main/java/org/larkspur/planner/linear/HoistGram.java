@@ -73,6 +73,7 @@ public final class HoistGram {
                     Fragment.Moments _,
                     Fragment.KeptGramProduct _,
                     Fragment.LogisticPath _,
+                    Fragment.LogitFit _,
                     Fragment.Curvature _ -> Optional.empty();
         };
     }

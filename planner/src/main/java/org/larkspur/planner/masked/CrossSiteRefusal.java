@@ -55,7 +55,7 @@ public final class CrossSiteRefusal {
     /** @param sums all that the script would need, as far as that is known */
     public static LarkspurException forWantOfADealer(Fragment fragment, List<JoinedSum> sums, SiteGroups groups) {
         JoinedTally tally = new JoinedTally();
-        tally.add(sums.getFirst());
+        tally.addGradient(sums.getFirst());
         MaskedTraffic first = new MaskedTraffic();
         tally.addTo(first, 1, groups.optIns());
         List<SiteId> holdouts = sums.stream()
@@ -113,6 +113,7 @@ public final class CrossSiteRefusal {
         String operator = switch (fragment) {
             case Fragment.Sums _ -> "sum";
             case Fragment.Extremes _ -> "minimum or maximum";
+            case Fragment.LogitFit _ -> "fit";
             case Fragment.Cross _,
                     Fragment.Moments _,
                     Fragment.KeptGramProduct _,

@@ -24,12 +24,14 @@ import org.larkspur.planner.rewrite.SiteGroups;
  * @param rows the product of the same two sets of columns, which says whose rows meet which. The lenders are its callers
  */
 public record JoinedSum(MaskedProduct rows, LogitGradient lenders, LogitGradient partners) {
-    /** Empty unless the fragment is a {@link LogitGradient} of two sets of columns that lie so. It asks for no opt-in. */
+    /** Empty unless the fragment is a {@link LogitGradient} of two sets of columns that lie so, or their fit. It asks for no opt-in. */
     public static Optional<JoinedSum> of(Fragment fragment, SiteGroups groups) {
-        return LogitGradient.of(fragment)
+        return (fragment instanceof Fragment.LogitFit fit
+                        ? Optional.of(fit.gradientAt(fit.start()))
+                        : LogitGradient.of(fragment))
                 .filter(whole -> whole.columns().op() instanceof RowOp.Concat
                         && whole.columns().inputs().size() == 2
-                        && !groups.together(whole.columns().datasets()))
+                        && !groups.together(RowExpr.datasetsOf(fragment.roots())))
                 .flatMap(whole -> of(whole, groups));
     }
 
@@ -41,7 +43,8 @@ public record JoinedSum(MaskedProduct rows, LogitGradient lenders, LogitGradient
                 .filter(rows -> rows.callerSide().left().equals(own)
                         && rows.hostSide().left().equals(theirs)
                         && rows.hostSide().cohort().filters().isEmpty()
-                        && groups.together(RowExpr.datasetsOf(List.of(own, whole.label()))))
+                        && whole.label().datasets().stream()
+                                .allMatch(dataset -> groups.of(dataset).equals(rows.callers())))
                 .map(rows -> new JoinedSum(
                         rows,
                         new LogitGradient(

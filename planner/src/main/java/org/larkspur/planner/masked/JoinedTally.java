@@ -19,24 +19,38 @@ public final class JoinedTally {
 
     public static final int PASSES_OF_A_STREAM = 64;
 
+    public static final int GRADIENTS_OF_A_FIT = 24;
+
     /** Two connections are made, the floors are compared, and the first block takes four swaps. */
     private static final int ROUND_TRIPS_OF_A_PASS = 10;
 
     /** Stands for the dealer of sites that have named none. */
     private static final SiteId SOME_DEALER = new SiteId("dealer");
 
-    private record Passes(JoinedSum example, long count) {}
+    /** @param gradients those that each run of the script asks for. The runs share a fit */
+    private record Passes(JoinedSum example, long gradients, long fits) {
+        Passes plus(Passes more) {
+            return new Passes(example, gradients + more.gradients, fits + more.fits);
+        }
+
+        long count(int runs) {
+            return gradients * runs + fits * GRADIENTS_OF_A_FIT;
+        }
+    }
 
     private final Map<List<Fragment>, Passes> byColumns = new HashMap<>();
 
     /** A gradient and its intercept are one pass. */
     private final Set<JoinedSum> round = new HashSet<>();
 
-    public void add(JoinedSum sum) {
+    public void addGradient(JoinedSum sum) {
         if (round.add(sum)) {
-            byColumns.merge(
-                    sum.columns(), new Passes(sum, 1), (known, _) -> new Passes(known.example, known.count + 1));
+            byColumns.merge(sum.columns(), new Passes(sum, 1, 0), Passes::plus);
         }
+    }
+
+    public void addFit(JoinedSum sum) {
+        byColumns.merge(sum.columns(), new Passes(sum, 0, 1), Passes::plus);
     }
 
     public void endRound() {
@@ -45,14 +59,17 @@ public final class JoinedTally {
 
     /** @param runs of the script, each of which makes its own passes */
     public long roundTrips(int runs) {
-        return byColumns.values().stream().mapToLong(Passes::count).sum() * runs * ROUND_TRIPS_OF_A_PASS;
+        return byColumns.values().stream()
+                        .mapToLong(passes -> passes.count(runs))
+                        .sum()
+                * ROUND_TRIPS_OF_A_PASS;
     }
 
     public void addTo(MaskedTraffic traffic, int runs, Map<SiteId, MaskedTerms> optIns) {
         for (Passes passes : byColumns.values()) {
             JoinedSum sum = passes.example;
             SiteId partner = sum.rows().host();
-            long count = passes.count * runs;
+            long count = passes.count(runs);
             long streams = Math.ceilDiv(count, PASSES_OF_A_STREAM);
             for (Holding lender : sum.rows().callers().holdings()) {
                 SiteId dealer = sum.dealersOf(lender.site(), optIns).stream()

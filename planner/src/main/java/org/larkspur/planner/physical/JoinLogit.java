@@ -14,6 +14,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.LogitGradient;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.planner.loops.LogisticAggregate;
 import org.larkspur.planner.loops.LogisticModel;
 import org.larkspur.planner.loops.LogisticReader;
@@ -46,6 +47,25 @@ public final class JoinLogit {
                             .mapToDouble(cell -> multiple * gradient.get(cell, 0))
                             .toArray());
         }
+
+        /** The fit whose gradient this answers, with its columns in the joined sum's order. */
+        Joined asFit(Fragment.LogitFit fit) {
+            LogitGradient joined = LogitGradient.of(fragment).orElseThrow();
+            int width = joined.columns().cols();
+            int[] from = IntStream.range(0, width).map(cells::indexOf).toArray();
+            Fragment.LogitFit asked = new Fragment.LogitFit(
+                    fit.cohort(),
+                    joined.columns(),
+                    fit.label(),
+                    Cellwise.tabulate(width, 1, (i, _) -> fit.ridge().values()[from[i]]),
+                    joined.coefficients(),
+                    Cellwise.tabulate(width, width, (i, j) -> fit.curvature().get(from[i], from[j])));
+            return new Joined(
+                    asked,
+                    sum,
+                    Stream.concat(cells.stream(), Stream.of(width, width + 1)).toList(),
+                    1);
+        }
     }
 
     /** @param what a joined sum cannot have, in the analyst's words */
@@ -60,7 +80,7 @@ public final class JoinLogit {
         this.separateSites = separateSites;
     }
 
-    /** Empty if it is no logistic gradient, or its score lies at one group of sites. */
+    /** Empty if it is no logistic gradient, or its score and its filters lie at one group of sites. */
     Optional<Finding> apply(Fragment aggregate) {
         List<RowExpr> sides = switch (aggregate) {
             case Fragment.Cross cross -> cross.operands();
@@ -84,8 +104,10 @@ public final class JoinLogit {
                 .map(product -> withoutMinus(product.input(0)))
                 .findFirst()
                 .flatMap(design -> new LogisticReader().read(new Fragment.Cross(aggregate.cohort(), design, residual)))
-                .filter(found -> !groups.together(RowExpr.datasetsOf(
-                        List.of(found.model().design(), found.model().offset()))));
+                .filter(found -> !groups.together(RowExpr.datasetsOf(Stream.concat(
+                                Stream.of(found.model().design(), found.model().offset()),
+                                aggregate.cohort().filters().stream())
+                        .toList())));
     }
 
     /** An offset is one more column, with a coefficient of 1. So is whatever else the residuals multiply, with 0. */
@@ -108,6 +130,10 @@ public final class JoinLogit {
             first = RowExpr.concat(parts).cols();
             parts.add(wanted);
         }
+        if (groups.together(RowExpr.datasetsOf(parts)) && positionOf(RowExpr.ONE, RowExpr.concat(parts)) < 0) {
+            // The lenders bring only their filters, and need a column to bring them with.
+            parts.add(RowExpr.ONE);
+        }
         RowExpr columns = RowExpr.concat(parts);
         double[] all = Arrays.copyOf(coefficients.toArray(), columns.cols());
         if (!RowExpr.inputsFirst(Stream.concat(Stream.of(columns, model.label()), model.cohort().filters().stream())
@@ -127,8 +153,8 @@ public final class JoinLogit {
         if (groups.mapOf(columns.datasets()).size() > 2) {
             return new Beyond("a second partner's columns");
         }
-        List<List<SeparateSites.Share>> divisions = separateSites.inTwo(columns);
-        for (List<SeparateSites.Share> shares : divisions) {
+        for (List<SeparateSites.Share> shares :
+                separateSites.inTwo(columns, found.model().cohort())) {
             List<Integer> order =
                     shares.stream().flatMap(share -> share.positions().stream()).toList();
             Fragment fragment = new LogitGradient(
@@ -148,9 +174,7 @@ public final class JoinLogit {
             }
         }
         return new Beyond(
-                divisions.isEmpty()
-                        ? "a column that mixes two sites' values"
-                        : "a label or a filter of a partner's, or more than 2,047 columns at a site");
+                "a label or a filter of a partner's, a column that mixes two sites' values, or more than 2,047 columns at a site");
     }
 
     /** Where some columns begin among those that {@code cbind} has put together, or -1. */

@@ -63,7 +63,8 @@ public final class Lowering {
         return demands.stream()
                 .flatMap(demand -> {
                     Fragment written = demand.fragment();
-                    List<Demand> terms = groups.together(RowExpr.datasetsOf(written.operands()))
+                    List<Demand> terms = written instanceof Fragment.LogitFit
+                                    || groups.together(RowExpr.datasetsOf(written.operands()))
                             ? List.of()
                             : SplitTerms.of(demand, groups, rounding);
                     if (terms.isEmpty()) {
@@ -81,6 +82,14 @@ public final class Lowering {
 
     public Aggregate lower(CallSite origin, Fragment written, Set<Stage> stages) {
         PlanningBudget.check();
+        if (written instanceof Fragment.LogitFit fit) {
+            Fragment gradient = fit.gradientAt(fit.start()).fragment();
+            Optional<JoinLogit.Joined> joined = allowed(gradient)
+                    .filter(found ->
+                            found.fragment().resultRows() == fit.design().cols())
+                    .map(found -> found.asFit(fit));
+            return new Aggregate(origin, fit, gradient, Set.of(), List.of(), Optional.empty(), joined);
+        }
         Set<Bound> premises = new LinkedHashSet<>();
         Fragment fragment =
                 stages.contains(Stage.LOGICAL) ? rules.apply(Stage.LOGICAL, written, premises::add) : written;
@@ -100,10 +109,8 @@ public final class Lowering {
             return new Aggregate(origin, written, fragment, premises, pieces, Optional.empty(), Optional.empty());
         }
         premises.addAll(ofWeights);
-        Optional<JoinLogit.Joined> joined = pieces.isEmpty() && bilinear.isEmpty()
-                ? joined(fragment)
-                        .filter(found -> found.sum().holdouts(groups.optIns()).isEmpty())
-                : Optional.empty();
+        Optional<JoinLogit.Joined> joined =
+                pieces.isEmpty() && bilinear.isEmpty() ? allowed(fragment) : Optional.empty();
         return new Aggregate(origin, written, fragment, premises, pieces, bilinear, joined);
     }
 
@@ -183,6 +190,11 @@ public final class Lowering {
         tables.values().forEach(table -> masked(table).ifPresent(product -> products.put(table.fragment(), product)));
         return CrossSiteRefusal.forWantOfOptIn(first.rewritten(), products, groups)
                 .at(first.origin().line());
+    }
+
+    private Optional<JoinLogit.Joined> allowed(Fragment fragment) {
+        return joined(fragment)
+                .filter(found -> found.sum().holdouts(groups.optIns()).isEmpty());
     }
 
     private Optional<JoinLogit.Joined> joined(Fragment fragment) {

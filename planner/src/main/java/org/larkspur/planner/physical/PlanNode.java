@@ -18,6 +18,7 @@ import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.GramTable;
 import org.larkspur.planner.linear.Patch;
 import org.larkspur.planner.masked.JoinedSum;
+import org.larkspur.planner.masked.JoinedTally;
 import org.larkspur.planner.rewrite.Stage;
 
 /**
@@ -61,8 +62,13 @@ public sealed interface PlanNode {
         }
     }
 
-    /** A logistic gradient over two groups' columns. Each lender works out its partial with the partner, under masks. */
+    /** A logistic gradient over two groups' columns, or a fit that is made of them. Each lender works out its partial with the partner, under masks. */
     record JoinedPass(Fragment fragment, JoinedSum sum, List<FederationMap> map) implements Partials {
+        /** As many as each run of the node is likely to take. */
+        public int gradients() {
+            return fragment instanceof Fragment.LogitFit ? JoinedTally.GRADIENTS_OF_A_FIT : 1;
+        }
+
         @Override
         public List<PlanNode> inputs() {
             return List.of();

@@ -143,16 +143,21 @@ public final class SeparateSites {
 
     /**
      * The two ways to deal the columns out to two groups, of which the first also gets those that read no dataset. There are none
-     * unless each column is one group's.
+     * unless each column and filter is one group's.
      */
-    List<List<Share>> inTwo(RowExpr expr) {
+    List<List<Share>> inTwo(RowExpr expr, Cohort rows) {
         Object[] owner = owners.of(expr);
-        List<Object> both =
-                Arrays.stream(owner).filter(any -> any != ANYONE).distinct().toList();
+        List<Object> both = Stream.concat(
+                        Arrays.stream(owner), rows.filters().stream().map(filter -> owners.of(filter)[0]))
+                .filter(any -> any != ANYONE)
+                .distinct()
+                .toList();
         if (both.size() != 2 || both.contains(NO_ONE)) {
             return List.of();
         }
         return Stream.of(both, both.reversed())
+                .filter(order -> Arrays.asList(owner).contains(order.getLast())
+                        && !Arrays.stream(owner).allMatch(any -> any == order.getLast()))
                 .map(order -> List.of(
                         share(expr, order.getFirst(), col -> owner[col] != order.getLast()),
                         share(expr, order.getLast(), col -> owner[col] == order.getLast())))

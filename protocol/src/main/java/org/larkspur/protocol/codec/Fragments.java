@@ -40,6 +40,7 @@ final class Fragments {
             case Fragment.Moments _ -> wire.setMoments(NOTHING);
             case Fragment.KeptGramProduct product -> wire.setKeptGramProduct(Matrices.broadcast(product.factor()));
             case Fragment.LogisticPath path -> wire.setLogisticPath(encode(path.points(), path.terms()));
+            case Fragment.LogitFit _ -> throw new IllegalArgumentException("no site is sent a whole fit");
             case Fragment.Curvature _ -> wire.setCurvature(NOTHING);
         };
     }

@@ -57,7 +57,11 @@ final class ColumnRule {
             case Fragment.Cross cross -> cross.operands();
             case Fragment.KeptGramProduct product -> product.asCross().operands();
             // The gate withholds such a cell of a table, and the others are no polynomials.
-            case Fragment.Moments _, Fragment.Extremes _, Fragment.LogisticPath _, Fragment.Curvature _ -> List.of();
+            case Fragment.Moments _,
+                    Fragment.Extremes _,
+                    Fragment.LogisticPath _,
+                    Fragment.Curvature _,
+                    Fragment.LogitFit _ -> List.of();
         };
         Table first = firstBeside(fragment.cohort().base());
         Set<Set<StoredColumn>> pairs =

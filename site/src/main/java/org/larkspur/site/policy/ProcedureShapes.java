@@ -194,7 +194,7 @@ final class ProcedureShapes implements Screen {
     private boolean isOfDeclaredKind(Fragment fragment) {
         return switch (fragment) {
             case Fragment.Sums _, Fragment.Cross _, Fragment.Moments _, Fragment.KeptGramProduct _ -> true;
-            case Fragment.LogisticPath _, Fragment.Curvature _ -> signature.curves();
+            case Fragment.LogisticPath _, Fragment.Curvature _, Fragment.LogitFit _ -> signature.curves();
             case Fragment.Extremes _ -> signature.comparisons();
         };
     }

@@ -82,6 +82,7 @@ final class SummedSets {
                 right = releasedOf(moments.right(), col -> !Double.isNaN(cells.get(cells.rows() - 1, col)));
                 common.addAll(columnsOf(moments.weight()));
             }
+            case Fragment.LogitFit _ -> throw new IllegalArgumentException("no site is sent a whole fit");
             case Fragment.Curvature curvature -> common.addAll(columnsOf(curvature.weight()));
             case Fragment.LogisticPath path -> {
                 common.addAll(columnsOf(path.weight()));

@@ -1,0 +1,149 @@
+package org.larkspur.accuracy.fit;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.dense.Solvers;
+
+/**
+ * Finds a logit's coefficients by BFGS, from gradients that have noise in their last digits. BFGS may overrate the curvature in
+ * some direction, and then stops short. So its result is moved in every direction at once, and a second descent must come back.
+ * The same gradients give the same steps, so a new leader can replay it.
+ */
+final class LogitSearch {
+    static final int MOST_GRADIENTS = 160;
+
+    /** A descent ends at a step of this share of the coefficients, or at one of the next that is no shorter than the last. */
+    private static final double ENOUGH = 1e-11;
+
+    private static final double NOISE_AT_MOST = 1e-9;
+    private static final double MOVE = 1e-7;
+
+    interface Gradients {
+        /** Of the loss without its penalty. */
+        double[] at(double[] coefficients) throws InterruptedException;
+    }
+
+    /** Where the two descents ended. */
+    record Ends(double[] first, double[] second, int gradients) {}
+
+    private final Gradients source;
+    private final double[] ridge;
+    private final double[] start;
+    private final Matrix curvature;
+    private final double[] inverse;
+    private final int size;
+    private int gradients;
+
+    LogitSearch(Fragment.LogitFit fit, Gradients source) {
+        this.source = source;
+        this.ridge = fit.ridge().values();
+        this.start = fit.start().values();
+        this.curvature = fit.curvature();
+        this.size = start.length;
+        this.inverse = Solvers.inverse(
+                        Cellwise.tabulate(size, size, (i, j) -> curvature.get(i, j) + (i == j ? ridge[i] : 0)))
+                .values()
+                .clone();
+    }
+
+    /** @throws LarkspurException if it does not converge */
+    Ends run() throws InterruptedException {
+        double[] first = descend(start);
+        SplittableRandom random = new SplittableRandom(0);
+        double[] moved = first.clone();
+        Arrays.setAll(moved, i -> first[i] + MOVE * norm(first) * random.nextGaussian() / Math.sqrt(size));
+        return new Ends(first, descend(moved), gradients);
+    }
+
+    private double[] descend(double[] from) throws InterruptedException {
+        double[] point = from;
+        double[] gradient = gradientAt(point);
+        double last = Double.POSITIVE_INFINITY;
+        while (true) {
+            double[] step = scaled(times(inverse, gradient), -1);
+            double length = norm(step) / Math.max(norm(point), 1);
+            if (length < ENOUGH || (length < NOISE_AT_MOST && length >= last)) {
+                return plus(point, step);
+            }
+            last = length;
+            step = scaled(step, 1 / Math.max(1, typicalChangeOfAScore(step)));
+            point = plus(point, step);
+            double[] after = gradientAt(point);
+            learn(step, plus(after, scaled(gradient, -1)));
+            gradient = after;
+        }
+    }
+
+    /** The sites give no loss to search along a line with, so long steps are cut short instead. */
+    private double typicalChangeOfAScore(double[] step) {
+        double trace = 0;
+        for (int i = 0; i < size; i++) {
+            trace += curvature.get(i, i);
+        }
+        return Math.sqrt(dot(step, times(curvature.values(), step)) * size / trace);
+    }
+
+    private void learn(double[] step, double[] change) {
+        double along = dot(step, change);
+        if (along > 0) {
+            double[] foreseen = times(inverse, change);
+            double stretch = 1 + dot(change, foreseen) / along;
+            for (int i = 0; i < size; i++) {
+                for (int j = 0; j < size; j++) {
+                    inverse[i * size + j] +=
+                            (stretch * step[i] * step[j] - foreseen[i] * step[j] - step[i] * foreseen[j]) / along;
+                }
+            }
+        }
+    }
+
+    private double[] gradientAt(double[] point) throws InterruptedException {
+        if (gradients++ == MOST_GRADIENTS) {
+            throw new LarkspurException(
+                    ErrorCode.NUMERICALLY_UNSTABLE,
+                    "the logit on joined columns has not converged in " + MOST_GRADIENTS + " gradients",
+                    "Some columns may separate the labels, or nearly repeat others. Leave those out, or add a penalty.");
+        }
+        double[] loss = source.at(point);
+        double[] gradient = new double[size];
+        Arrays.setAll(gradient, i -> loss[i] + ridge[i] * point[i]);
+        return gradient;
+    }
+
+    private double[] times(double[] square, double[] vector) {
+        double[] product = new double[size];
+        for (int i = 0; i < size; i++) {
+            for (int j = 0; j < size; j++) {
+                product[i] += square[i * size + j] * vector[j];
+            }
+        }
+        return product;
+    }
+
+    private static double[] plus(double[] one, double[] other) {
+        double[] sum = new double[one.length];
+        Arrays.setAll(sum, i -> one[i] + other[i]);
+        return sum;
+    }
+
+    private static double[] scaled(double[] vector, double factor) {
+        return Arrays.stream(vector).map(cell -> cell * factor).toArray();
+    }
+
+    private static double dot(double[] one, double[] other) {
+        double sum = 0;
+        for (int i = 0; i < one.length; i++) {
+            sum += one[i] * other[i];
+        }
+        return sum;
+    }
+
+    static double norm(double[] vector) {
+        return Math.sqrt(dot(vector, vector));
+    }
+}

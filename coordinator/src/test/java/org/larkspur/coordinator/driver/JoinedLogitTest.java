@@ -1,0 +1,159 @@
+package org.larkspur.coordinator.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.larkspur.coordinator.driver.Scripts.table;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.id.SiteId;
+
+/** The planner's and the accuracy check's part in logits on two sites' columns, against sums that have the protocol's noise. */
+class JoinedLogitTest {
+    private static final SiteId DEALER = new SiteId("dealer-1");
+    private static final String START = """
+            X = read('X'); Z = read('Z'); U = read('U'); y = read('y'); n = nrow(X); W = cbind(X, Z)
+            w = matrix(0.1, 5, 1); a = w[1:3, ]; b = w[4:5, ]; c = 0.2
+            """;
+
+    private final Random random = new Random(7);
+    private final Matrix x = table(3, (_, col) -> col == 2 ? random.nextInt(2) : random.nextGaussian());
+    private final Matrix z = table(2, (row, _) -> 0.5 * x.get(row, 0) + random.nextGaussian());
+    private final MemoryConsortium consortium = new MemoryConsortium()
+            .atLenders("X", x)
+            .atLenders("y", table(1, (row, _) -> x.get(row, 1) - z.get(row, 0) + 2 * random.nextGaussian() > 1 ? 1 : 0))
+            .atPartner("Z", z)
+            .at(new SiteId("second"), "U", table(1, (_, _) -> random.nextGaussian()))
+            .optingIn(DEALER);
+    private final Scripts scripts = new Scripts(consortium, START);
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "w = w - t(W) %*% (1 / (1 + exp(-W %*% w)) - y) / n",
+                "w = w + t(t(y - sigmoid(W %*% w)) %*% W) / n",
+                "e = exp(W %*% w); w = w - t(colSums(W * (e / (1 + e) - y))) / n",
+                "s = 2 * y - 1; w = w + t(W) %*% (s / (1 + exp(s * (W %*% w)))) / n",
+                "r = sigmoid(W %*% w + c) - y; w = w - t(W) %*% r / n; c = c - mean(r)",
+                "r = sigmoid(X %*% a + Z %*% b) - y; a = a - t(X) %*% r / n; b = b - t(Z) %*% r / n",
+                "r = sigmoid(c + Z %*% b - X %*% a) - y; a = a + t(X) %*% r / n; b = b - t(Z) %*% r / n; c = c - mean(r)",
+                "V = cbind(Z[, 2], X, Z[, 1]); w = w - t(V) %*% (sigmoid(V %*% w + X[, 1] ^ 2 / 9) - y) / n",
+                "V = (W - colMeans(W)) / colSds(W); w = w - t(V) %*% (sigmoid(V %*% w) - y) / n",
+                "w = w - t(W) %*% ((X[, 1] > -0.5) * (sigmoid(W %*% w) - y)) / n",
+                "k = X[, 1] > 0; V = removeEmpty(target = Z, margin = 'rows', select = k);"
+                        + "b = b - t(V) %*% (sigmoid(V %*% b) - removeEmpty(target = y, margin = 'rows', select = k)) / n"
+            })
+    void aDescentEqualsThePooledOneHoweverItIsSpelled(String turn) throws InterruptedException {
+        scripts.assertRight("for (i in 1:6) {" + turn + "}; B = rbind(w, a, b, as.matrix(c))");
+    }
+
+    @Test
+    void theSlopesAndTheInterceptShareAPass() throws InterruptedException {
+        scripts.run("r = sigmoid(W %*% w + c) - y; B = t(W) %*% r");
+        int alone = consortium.joinedSums;
+
+        scripts.assertRight("r = sigmoid(W %*% w + c) - y; B = rbind(t(W) %*% r, as.matrix(sum(r)))");
+
+        assertThat(consortium.joinedSums - alone).isLessThanOrEqualTo(alone);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            B = t(W) %*% (X[, 1] ^ 2 * (sigmoid(W %*% w) - y))                    | cannot have a weight
+            B = t(W) %*% ((Z[, 1] > 0) * (sigmoid(W %*% w) - y))                  | a filter of a partner's
+            B = t(W) %*% (sigmoid(W %*% w) - (Z[, 1] > 0))                        | a label or a filter of a partner's
+            V = cbind(W, U); B = t(V) %*% (sigmoid(V %*% rbind(w, w[1, ])) - y)   | a second partner's columns
+            B = t(W) %*% (sigmoid(min(W %*% w, 30)) - y)                          | a clamp
+            V = cbind(W[, 2:5], X[, 1] * Z[, 1]); B = t(V) %*% (sigmoid(V %*% w) - y) | mixes two sites' values
+            p = sigmoid(W %*% w); B = t(W) %*% (W * (p * (1 - p)))                | would not help
+            B = sum(log(1 + exp(W %*% w)))                                        | would not help
+            """)
+    void whatIsNotBuiltIsRefusedByNameBeforeARowIsRead(String script, String reason) {
+        assertRefused(script, ErrorCode.CROSS_SITE_ROWS, reason);
+
+        assertThat(consortium.received).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"B = t(W) %*% (sigmoid(W %*% w) - y)", "[B, left, gradients] = fitLogit(W, y)"})
+    void withoutADealerTheRefusalNamesTheSettingsAndThePrice(String script) {
+        consortium.optingIn();
+
+        assertThatThrownBy(() -> scripts.run(script)).isInstanceOfSatisfying(LarkspurException.class, refusal -> {
+            assertThat(refusal.code()).isEqualTo(ErrorCode.CROSS_SITE_ROWS);
+            assertThat(refusal.getMessage()).contains("named a dealer", "for each gradient", "kB");
+            assertThat(refusal.hint()).contains("'masked_joins_with'", "'dealers'");
+        });
+        assertThat(consortium.received).isEmpty();
+    }
+
+    @Test
+    void aGradientThatIsMostlyNoiseIsNotVouchedFor() {
+        consortium.noise = 1e-6;
+
+        scripts.assertFails("B = t(W) %*% (sigmoid(W %*% w) - y)", ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "fitLogit(W, y)",
+                "fitLogit(W, y, 30)",
+                "fitLogit(cbind(log(Z[, 1] ^ 2 + 1), 1e6 + 1e3 * X, 0 * Z[, 1] + 7, Z[, 2]), y, 0.1)",
+                "fitLogit(removeEmpty(target = W, margin = 'rows', select = k), removeEmpty(target = y, margin = 'rows', select = k))",
+                "fitLogit(removeEmpty(target = Z, margin = 'rows', select = k), removeEmpty(target = y, margin = 'rows', select = k))"
+            })
+    void aFitEqualsThePooledOneAndIsMadeOnceForAllRuns(String call) throws InterruptedException {
+        scripts.assertRight("k = X[, 1] > -1; [B, left, gradients] = " + call);
+
+        assertThat(consortium.joinedSums).isBetween(8, 32);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"X", "Z"})
+    void aFitOnOneSidesColumnsNeedsNoDealer(String columns) throws InterruptedException {
+        consortium.optingIn();
+
+        scripts.assertRight("[B, left, gradients] = fitLogit(" + columns + ", y, 1)");
+    }
+
+    @Test
+    void aFitWhoseGradientsAreTooNoisyIsNotVouchedFor() {
+        consortium.noise = 2e-8;
+
+        scripts.assertFails("[B, left, gradients] = fitLogit(W, y)", ErrorCode.NUMERICALLY_UNSTABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "fitLogit(cbind(W, X[, 1] + 1e-5 * X[, 2] ^ 2), y)",
+                "fitLogit(cbind(X, Z[, 1] + 1e-9 * Z[, 2], Z[, 1]), y)",
+                "fitLogit(W, X[, 1] > 0)"
+            })
+    void nearCopiesAndSeparationFailByName(String call) {
+        assertThatThrownBy(() -> scripts.run("[B, left, gradients] = " + call))
+                .isInstanceOf(LarkspurException.class)
+                .hasMessageFindingMatch("do not determine|has not converged|rounding alone");
+    }
+
+    @Test
+    void aSitesRefusalOfAGradientFailsTheFit() {
+        consortium.refuses = fragment -> consortium.joinedSums == 3;
+
+        assertRefused("[B, left, gradients] = fitLogit(W, y)", ErrorCode.TOO_FEW_ROWS, "partner refused");
+    }
+
+    private void assertRefused(String script, ErrorCode code, String reason) {
+        assertThatThrownBy(() -> scripts.run(script)).isInstanceOfSatisfying(LarkspurException.class, refusal -> {
+            assertThat(refusal.code()).isEqualTo(code);
+            assertThat(refusal.getMessage()).contains(reason);
+        });
+    }
+}

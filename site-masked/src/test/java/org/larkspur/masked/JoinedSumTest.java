@@ -1,0 +1,415 @@
+package org.larkspur.masked;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.LogitGradient;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.id.Stamp;
+import org.larkspur.algebra.reference.PlainEvaluator;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.joint.AdditiveShare;
+import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.kernels.ring.SharedSigmoid;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.identity.Authority;
+import org.larkspur.protocol.masked.FixedPoint;
+import org.larkspur.protocol.masked.TicketMasks;
+import org.larkspur.site.boundary.Anchors;
+import org.larkspur.site.boundary.Audit;
+import org.larkspur.site.boundary.Purpose;
+import org.larkspur.site.policy.SitePolicy;
+
+/** A lender, a partner and a dealer over real TLS, under a coordinator that the test plays, and that does not always behave. */
+@Timeout(120)
+class JoinedSumTest {
+    private static final Authority AUTHORITY = Authority.create();
+    private static final AttemptId ATTEMPT = new AttemptId(new JobId("job"), 1);
+    private static final SiteId PARTNER = new SiteId("partner");
+
+    /** Two blocks and a part of one. */
+    private static final int ROWS = 9000;
+
+    private static final int FIRST_ROW = 700;
+    private static final double[] USUAL = {0.4, -0.7, -2, 0.5, -0.01};
+
+    /** A number, a flag, the label, and the row's position. */
+    private static final Matrix X = table(ROWS, 4, 1);
+
+    /** A number, a bureau's score, a flag, and a number of which one row is far out. */
+    private static final Matrix Z = table(FIRST_ROW + ROWS + 300, 4, 2);
+
+    private static final RowExpr LOANS = RowExpr.source(Party.DATA, 4);
+
+    @TempDir
+    Path root;
+
+    private final AtomicBoolean wanted = new AtomicBoolean(true);
+    private Map<SiteId, InetSocketAddress> addresses;
+    private Party lender;
+    private Party partner;
+    private Party dealer;
+    private Cohort cohort = Cohort.allOf(Party.DATA);
+    private final RowExpr lendersColumns = RowExpr.concat(List.of(LOANS.select(0, 1), RowExpr.ONE));
+    private RowExpr partnersColumns = LOANS.select(0, 1);
+    private RowExpr label = LOANS.select(2);
+    private int steps;
+
+    private record Try(CompletableFuture<AdditiveShare> lenders, CompletableFuture<AdditiveShare> partners) {
+        /** Once both have ended: the lender's refusal and the partner's, where each has one. */
+        List<Answer> refusals() {
+            return List.of(lenders, partners).stream()
+                    .flatMap(share -> share.handle((_, failure) -> Optional.ofNullable(failure)).join().stream())
+                    .map(failure -> Declined.verdictOf(failure).answer())
+                    .toList();
+        }
+    }
+
+    @BeforeEach
+    void start() throws IOException {
+        addresses = Map.of(PARTNER, Tap.freeAddress(), Party.DEALER, Tap.freeAddress());
+        dealer = party("dealer", X);
+        partner = party("partner", Z);
+        lender = party("lender", X);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        wanted.set(false);
+        lender.close();
+        partner.close();
+        dealer.close();
+    }
+
+    @Test
+    void eachPassAddsUpToTheGradientAndEveryLogIsClean() throws IOException {
+        assertThat(stream().refusals()).isEmpty();
+
+        assertIsTheGradient(pass(0, USUAL), USUAL);
+        assertIsTheGradient(pass(1, new double[5]), new double[5]);
+        assertIsTheGradient(pass(TicketMasks.TICKETS - 1, USUAL), USUAL);
+
+        for (Party party : List.of(lender, partner, dealer)) {
+            assertThat(Audit.of(party.logFolder(), Anchors.NONE).clean()).isTrue();
+            assertThat(party.logText()).contains("\"kind\":\"masked\"");
+        }
+    }
+
+    @Test
+    void rowsOutsideTheLendersCohortAddNothing() {
+        cohort = cohort.and(List.of(LOANS.select(0).zip(BinaryOp.GREATER, RowExpr.constant(-0.3))));
+        assertThat(stream().refusals()).isEmpty();
+        assertIsTheGradient(pass(0, USUAL), USUAL);
+
+        cohort = cohort.and(List.of(LOANS.select(3).zip(BinaryOp.LESS, RowExpr.constant(-1))));
+        assertThat(stream().refusals()).isEmpty();
+        assertIsTheGradient(pass(0, USUAL), USUAL);
+    }
+
+    @Test
+    void aFarRowOfThePartnersWidensTheReachUntilItIsRefused() {
+        partnersColumns = LOANS.select(0, 3);
+        double[] far = {0.4, -0.7, -2, 0.5, 0.5};
+        assertThat(stream().refusals()).isEmpty();
+
+        assertIsTheGradient(pass(0, far), far);
+        assertThat(pass(1, 0.4, -0.7, -2, 0.5, 6).refusals())
+                .containsExactly(Refusal.PEER_LOST, Refusal.SCORE_OUT_OF_RANGE);
+    }
+
+    /** Without the cover's last bits, a sum over whole multiples of a power of two would end in zeros. */
+    @Test
+    void theSameGradientHasOtherSharesAndOtherLastDigitsEachTime() {
+        assertThat(stream().refusals()).isEmpty();
+
+        List<Try> passes = IntStream.range(0, 12)
+                .mapToObj(ticket -> pass(ticket, USUAL))
+                .filter(done -> done.refusals().isEmpty())
+                .toList();
+
+        assertThat(passes.stream()
+                        .map(done -> done.lenders.join().message().getCells())
+                        .distinct())
+                .hasSize(12);
+        List<BigInteger> flags =
+                passes.stream().map(done -> sumOf(done).get(1, 0)).toList();
+        assertThat(flags.stream().map(sum -> sum.intValue() & 0xFFFF).distinct())
+                .hasSizeGreaterThan(6);
+        double[] intercepts =
+                passes.stream().mapToDouble(done -> decoded(done)[2]).toArray();
+        double spread = Arrays.stream(intercepts).max().orElseThrow()
+                - Arrays.stream(intercepts).min().orElseThrow();
+        assertThat(spread).isBetween(0x1p-36, 0x1p-30);
+    }
+
+    @Test
+    void aTicketServesOnceAndNoneBeforeItServesAfterIt() throws IOException {
+        assertThat(stream().refusals()).isEmpty();
+        assertThat(pass(3, USUAL).refusals()).isEmpty();
+        long sent = maskedLines();
+
+        for (int ticket : new int[] {3, 2, -1, TicketMasks.TICKETS}) {
+            assertThat(pass(ticket, new double[5]).refusals()).containsExactly(Refusal.PEER_LOST, Refusal.PEER_LOST);
+        }
+
+        assertThat(maskedLines()).isEqualTo(sent);
+        assertIsTheGradient(pass(4, USUAL), USUAL);
+    }
+
+    @Test
+    void aTicketIsSpentByAPassThatIsRefused() {
+        assertThat(stream().refusals()).isEmpty();
+        assertThat(pass(0, 0, 0, 0, 40, 0).refusals()).isNotEmpty();
+
+        assertThat(pass(0, USUAL).refusals()).containsExactly(Refusal.PEER_LOST, Refusal.PEER_LOST);
+    }
+
+    @Test
+    void ticketsServeOnlyTheColumnsAndRowsThatWereCertified() throws IOException {
+        assertThat(stream().refusals()).isEmpty();
+        long sent = maskedLines();
+        cohort = cohort.and(List.of(LOANS.select(0).zip(BinaryOp.GREATER, RowExpr.constant(0))));
+
+        assertThat(pass(0, USUAL).refusals()).containsExactly(Refusal.PEER_LOST, Refusal.PEER_LOST);
+        assertThat(maskedLines()).isEqualTo(sent);
+    }
+
+    @Test
+    void afterAnyPartysRestartOnlyANewStreamServes() throws IOException {
+        for (String name : List.of("lender", "partner", "dealer")) {
+            assertThat(stream().refusals()).isEmpty();
+            restart(name);
+
+            assertThat(pass(0, USUAL).refusals()).containsExactly(Refusal.PEER_LOST, Refusal.PEER_LOST);
+            assertThat(stream().refusals()).isEmpty();
+            assertIsTheGradient(pass(0, USUAL), USUAL);
+        }
+    }
+
+    @Test
+    void steepCoefficientsAreRefusedBeforeAScoreIsMasked() throws IOException {
+        assertThat(stream().refusals()).isEmpty();
+        long sent = maskedLines();
+
+        assertThat(pass(0, 0, 0, 0, 100, 0).refusals()).contains(Refusal.UNCERTIFIED_SUM);
+
+        assertThat(maskedLines()).isEqualTo(sent);
+    }
+
+    @Test
+    void aLabelBetweenTheClassesIsRefused() {
+        label = label.zip(BinaryOp.MULTIPLY, RowExpr.constant(0.5));
+        assertThat(stream().refusals()).isEmpty();
+
+        assertThat(pass(0, USUAL).refusals()).containsExactly(Refusal.LABEL_NOT_BINARY, Refusal.PEER_LOST);
+    }
+
+    /** The partner's own gate sees the flag in all its rows, and so passes it. */
+    @Test
+    void aPartnersColumnThatIsRareAmongTheLendersRowsIsRefused() throws IOException {
+        partnersColumns = LOANS.select(0, 2);
+
+        assertThat(stream().refusals()).containsExactly(Refusal.PEER_LOST, Refusal.FEW_ROWS_IN_CELL);
+        assertThat(maskedLines()).isZero();
+    }
+
+    @Test
+    void aSiteTakesOnlyADealerThatItsPolicyAndItsConfigurationName() throws IOException {
+        Wire.Deal deal = deal(true, Wire.Joined.newBuilder().setStream(Wire.Nothing.getDefaultInstance()));
+        assertThat(objectionTo(deal)).isEmpty();
+
+        for (String other : List.of("partner", "lender", "stranger")) {
+            Wire.Deal.Builder forged = deal.toBuilder();
+            forged.getJoinedBuilder().setDealer(other);
+            assertThat(objectionTo(forged.build())).contains(Refusal.DEALER_NOT_NAMED);
+        }
+        lender.adopt(SitePolicy.OPEN.withMaskedJoins(Set.of("*"), Set.of("another")));
+        assertThat(objectionTo(deal)).contains(Refusal.DEALER_NOT_NAMED);
+        assertThat(lender.joins.terms().orElseThrow().dealers()).isEmpty();
+    }
+
+    @Test
+    void aWithdrawnDealerStopsTheNextPass() throws IOException {
+        assertThat(stream().refusals()).isEmpty();
+        long sent = maskedLines();
+        partner.adopt(SitePolicy.OPEN.withMaskedJoins(Set.of("*"), Set.of()));
+
+        assertThat(pass(0, USUAL).refusals()).containsExactly(Refusal.PEER_LOST, Refusal.DEALER_NOT_NAMED);
+        assertThat(maskedLines()).isEqualTo(sent);
+    }
+
+    private Optional<Refusal> objectionTo(Wire.Deal deal) {
+        return lender.joins.objectionTo(
+                deal,
+                new Purpose(Party.ADA, new Stamp(ATTEMPT, 1, 1), lender.version()),
+                new Work(List.of(lenders(USUAL).columnSums()), Set.of()));
+    }
+
+    private Try stream() {
+        return ask(
+                Wire.Joined.newBuilder().setStream(Wire.Nothing.getDefaultInstance()),
+                lenders(USUAL).columnSums(),
+                partners(USUAL).columnSums());
+    }
+
+    private Try pass(int ticket, double... coefficients) {
+        return ask(
+                Wire.Joined.newBuilder().setTicket(ticket),
+                lenders(coefficients).fragment(),
+                partners(coefficients).fragment());
+    }
+
+    private Try ask(Wire.Joined.Builder step, Fragment lenders, Fragment partners) {
+        Stamp stamp = new Stamp(ATTEMPT, ++steps, 1);
+        return new Try(
+                lender.take(stamp, deal(true, step), lenders, wanted::get),
+                partner.take(stamp, deal(false, step), partners, wanted::get));
+    }
+
+    private Wire.Deal deal(boolean calls, Wire.Joined.Builder step) {
+        return Wire.Deal.newBuilder()
+                .setJob("job")
+                .setPeer(calls ? "partner" : "lender")
+                .setCalls(calls)
+                .setFirstRow(calls ? 0 : FIRST_ROW)
+                .setRows(ROWS)
+                .setPeerCols((calls ? partnersColumns : lendersColumns).cols() + 1)
+                .setThreshold(50)
+                .setJoined(step.setDealer(Party.DEALER.name()))
+                .build();
+    }
+
+    private LogitGradient lenders(double[] all) {
+        return new LogitGradient(cohort, lendersColumns, Matrix.column(Arrays.copyOf(all, 3)), label);
+    }
+
+    private LogitGradient partners(double[] all) {
+        return new LogitGradient(
+                Cohort.allOf(Party.DATA),
+                partnersColumns,
+                Matrix.column(Arrays.copyOfRange(all, 3, 5)),
+                RowExpr.constant(0));
+    }
+
+    private void assertIsTheGradient(Try done, double[] coefficients) {
+        assertThat(done.refusals()).isEmpty();
+        Matrix theirs = PlainEvaluator.rows(partnersColumns, Map.of(Party.DATA, Z));
+        Matrix inside = PlainEvaluator.rows(
+                cohort.filters().stream()
+                        .reduce(
+                                LOANS.select(0).zip(BinaryOp.LESS, RowExpr.constant(99)),
+                                (a, b) -> a.zip(BinaryOp.AND, b)),
+                Map.of(Party.DATA, X));
+        double[] found = decoded(done);
+        for (int col = 0; col < found.length; col++) {
+            double sum = 0;
+            double peak = 0;
+            for (int row = 0; row < ROWS; row++) {
+                double[] cells = {
+                    X.get(row, 0), X.get(row, 1), 1, theirs.get(FIRST_ROW + row, 0), theirs.get(FIRST_ROW + row, 1)
+                };
+                double score = IntStream.range(0, 5)
+                        .mapToDouble(i -> cells[i] * coefficients[i])
+                        .sum();
+                sum += inside.get(row, 0) * cells[col] * (1 / (1 + Math.exp(-score)) - X.get(row, 2));
+                peak = Math.max(peak, Math.abs(cells[col]));
+            }
+            // The cover's deviation is at most 2^-33.5 of the peak.
+            assertThat(found[col]).isCloseTo(sum, within(0x1p-30 * peak));
+        }
+    }
+
+    private static RingMatrix sumOf(Try done) {
+        RingMatrix sum = new RingMatrix(5, 1);
+        for (CompletableFuture<AdditiveShare> share : List.of(done.lenders, done.partners)) {
+            RingMatrix cells = new RingMatrix(5, 1);
+            cells.read(share.join().message().getCells().toByteArray());
+            sum.add(cells);
+        }
+        return sum;
+    }
+
+    private static double[] decoded(Try done) {
+        RingMatrix sum = sumOf(done);
+        return IntStream.range(0, 5)
+                .mapToDouble(col -> FixedPoint.decode(
+                        sum.get(col, 0),
+                        (col < 3 ? done.lenders : done.partners)
+                                .join()
+                                .message()
+                                .getExponents(col % 3),
+                        SharedSigmoid.BITS))
+                .toArray();
+    }
+
+    private long maskedLines() throws IOException {
+        return (lender.logText() + partner.logText() + dealer.logText())
+                .lines()
+                .filter(line -> line.contains("\"kind\":\"masked\""))
+                .count();
+    }
+
+    private void restart(String name) throws IOException {
+        switch (name) {
+            case "lender" -> {
+                lender.close();
+                lender = party(name, X);
+            }
+            case "partner" -> {
+                partner.close();
+                partner = party(name, Z);
+            }
+            default -> {
+                dealer.close();
+                dealer = party(name, X);
+            }
+        }
+    }
+
+    private Party party(String name, Matrix rows) throws IOException {
+        long firstKey = name.equals("partner") ? 0 : FIRST_ROW;
+        return new Party(root, AUTHORITY.issueToSite(name), addresses, rows, row -> firstKey + row);
+    }
+
+    private static Matrix table(int rows, int cols, int seed) {
+        Random random = new Random(seed);
+        return Cellwise.tabulate(rows, cols, (row, col) -> switch (seed * 10 + col) {
+            case 11 -> random.nextInt(4) == 0 ? 1 : 0;
+            case 12 -> random.nextInt(8) == 0 ? 1 : 0;
+            case 13 -> row;
+            case 21 -> Math.rint(20 + 40 * random.nextGaussian());
+            case 22 -> row < FIRST_ROW + 20 ? 1 : 0;
+            case 23 -> row == 5000 ? 100 : random.nextGaussian();
+            default -> random.nextGaussian();
+        });
+    }
+}
