@@ -244,8 +244,8 @@ def test_strangers_at_a_partners_port_cannot_make_its_log_grow(joined):
     assert "caller" not in (folder / "output.log").read_text()[earlier:]
 
 
-def test_logistic_regression_is_refused_with_its_price(joined):
-    outcome = joined.run(READ + "A = cbind(X, Z)" + LOGISTIC, {})
+def test_a_poisson_model_is_refused_with_its_price(joined):
+    outcome = joined.run(READ + "A = cbind(X, Z)" + LOGISTIC.replace("1 / (1 + exp(-A %*% b))", "exp(A %*% b)"), {})
     expect.fails(outcome, "CROSS_SITE_ROWS")
     assert "'exp'" in outcome.error["message"] and "80.0 kB" in outcome.error["message"]
     assert "one side's columns" in outcome.error["hint"]

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.id.SiteId;
 
 /** The planner's and the accuracy check's part in logits on two sites' columns, against sums that have the protocol's noise. */
@@ -148,6 +149,22 @@ class JoinedLogitTest {
         consortium.refuses = fragment -> consortium.joinedSums == 3;
 
         assertRefused("[B, left, gradients] = fitLogit(W, y)", ErrorCode.TOO_FEW_ROWS, "partner refused");
+    }
+
+    @Test
+    void aLoopThatCannotEndWithinAJobsTimeIsPointedToTheFit() {
+        consortium.rates = new SiteRates(0.08, 100, 1e9, 1e9, 1 << 30, 0);
+        String loop = "for (i in 1:300) { w = w - t(W) %*% (sigmoid(W %*% w) - y) / n }; B = w";
+        Driver driver = new Driver(consortium);
+
+        assertThatThrownBy(() -> driver.explain(scripts.submission(loop), Scripts.STEPPED))
+                .isInstanceOfSatisfying(LarkspurException.class, refusal -> {
+                    assertThat(refusal.code()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+                    assertThat(refusal.hint()).contains("fitLogit");
+                });
+        assertThat(driver.explain(scripts.submission("[B, left, gradients] = fitLogit(W, y)"), Scripts.STEPPED)
+                        .text())
+                .contains("joined sum");
     }
 
     private void assertRefused(String script, ErrorCode code, String reason) {
