@@ -49,7 +49,7 @@ class BoundaryTest {
                     .noneMatch(method -> Modifier.isStatic(method.getModifiers()) && !method.isSynthetic());
         }
         assertThat(callers(Cleared.class, "<init>")).containsExactly("AuditedTable", "ReleaseGate", "SampleAudit");
-        assertThat(callers(AdditiveShare.class, "<init>")).containsExactly("JointGate");
+        assertThat(callers(AdditiveShare.class, "<init>")).containsExactly("JoinedGate", "JointGate");
         noClasses()
                 .should()
                 .dependOnClassesThat()
@@ -61,7 +61,7 @@ class BoundaryTest {
     void cellsReachAMessageInOnePlace() {
         assertThat(callers(Wire.FromSite.class, "newBuilder")).containsExactly("OutgoingMessage");
         assertThat(callers(Wire.Answer.class, "newBuilder")).containsExactly("OutgoingMessage");
-        assertThat(callers(Wire.Share.class, "newBuilder")).containsExactly("JointGate");
+        assertThat(callers(Wire.Share.class, "newBuilder")).containsExactly("JoinedGate", "JointGate");
         assertThat(callers(Release.class, "<init>|aggregate"))
                 .containsExactly("OutgoingMessage", "PeerSession", "Release");
     }

@@ -88,7 +88,7 @@ class JoinedLogitTest {
 
         assertThatThrownBy(() -> scripts.run(script)).isInstanceOfSatisfying(LarkspurException.class, refusal -> {
             assertThat(refusal.code()).isEqualTo(ErrorCode.CROSS_SITE_ROWS);
-            assertThat(refusal.getMessage()).contains("named a dealer", "for each gradient", "kB");
+            assertThat(refusal.getMessage()).contains("named a dealer", "for each further one", "kB");
             assertThat(refusal.hint()).contains("'masked_joins_with'", "'dealers'");
         });
         assertThat(consortium.received).isEmpty();

@@ -26,7 +26,6 @@ class SharedSigmoidTest {
     private static final MathContext DIGITS = new MathContext(30);
 
     private final Random random = new Random(5);
-    private final Consumer<RingMatrix> uniform = matrix -> matrix.read(bytes(matrix.bytes()));
 
     /** All that the lender receives, from the partner and from the dealer, and all that the partner does. */
     private final List<byte[]> received = new ArrayList<>();
@@ -134,8 +133,8 @@ class SharedSigmoidTest {
     void rowProductsAndShortCellsAgreeWithBigIntegers() {
         RingMatrix left = new RingMatrix(50, 9);
         RingMatrix right = new RingMatrix(50, 9);
-        uniform.accept(left);
-        uniform.accept(right);
+        randomize(left);
+        randomize(right);
         left.set(0, 0, -1);
         right.set(0, 0, -1);
 
@@ -156,7 +155,8 @@ class SharedSigmoidTest {
     /** @param chosen may change the lender's and the partner's masks */
     private BigInteger[] run(double[] lenders, double[] partners, Reach reach, Consumer<List<SigmoidMasks>> chosen) {
         int rows = lenders.length;
-        List<SigmoidMasks> masks = List.of(SigmoidMasks.draw(rows, uniform), SigmoidMasks.draw(rows, uniform));
+        List<SigmoidMasks> masks =
+                List.of(SigmoidMasks.draw(rows, this::randomize), SigmoidMasks.draw(rows, this::randomize));
         chosen.accept(masks);
         SigmoidSupplies drawn = SigmoidSupplies.of(bytes(SigmoidSupplies.bytes(rows, reach)), rows, reach);
         byte[] dealt = SigmoidSupplies.complete(drawn, masks.getFirst(), masks.getLast(), reach);
@@ -207,6 +207,10 @@ class SharedSigmoidTest {
                     .add(BigDecimal.ONE);
         }
         return (score > 0 ? exp : BigDecimal.ONE).divide(exp.add(BigDecimal.ONE), DIGITS);
+    }
+
+    private void randomize(RingMatrix matrix) {
+        matrix.read(bytes(matrix.bytes()));
     }
 
     private byte[] bytes(int count) {

@@ -58,6 +58,8 @@ public final class CrossSiteRefusal {
         tally.addGradient(sums.getFirst());
         MaskedTraffic first = new MaskedTraffic();
         tally.addTo(first, 1, groups.optIns());
+        MaskedTraffic two = new MaskedTraffic();
+        tally.addTo(two, 2, groups.optIns());
         List<SiteId> holdouts = sums.stream()
                 .flatMap(sum -> sum.holdouts(groups.optIns()).stream())
                 .distinct()
@@ -65,11 +67,12 @@ public final class CrossSiteRefusal {
         return refusal(
                 fragment,
                 groups,
-                "It would run if %s opted in to masked exchange and named a dealer that the other side names too, at a cost of up to %s between the sites and the dealer, or %s, for each gradient"
+                "It would run if %s opted in to masked exchange and named a dealer that the other side names too, at a cost of %s between the sites and the dealer, or %s, for the first gradient, and %s for each further one"
                         .formatted(
                                 SiteGroups.describe(holdouts),
                                 new ByteSize(first.bytes()),
-                                time(first.seconds(_ -> SiteRates.ASSUMED))),
+                                time(first.seconds(_ -> SiteRates.ASSUMED)),
+                                new ByteSize(two.bytes() - first.bytes())),
                 "Each owner's policy must name the other side under 'masked_joins_with' and the dealer under 'dealers', and its configuration must list both under 'partners'. A new local cluster does all that with --allow-masked-joins. "
                         + WHAT_RUNS);
     }

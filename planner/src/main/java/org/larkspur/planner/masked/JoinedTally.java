@@ -13,11 +13,11 @@ import org.larkspur.algebra.id.SiteId;
 /** Counts a script's joined sums, one round trip at a time, and prices them. */
 public final class JoinedTally {
     /** For each row of a pass: between lender and partner each way, and from the dealer to the lender at the least reach. */
-    public static final int BYTES_BETWEEN_SITES = 134;
+    private static final int BYTES_BETWEEN_SITES = 134;
 
-    public static final int BYTES_FROM_THE_DEALER = 158;
+    private static final int BYTES_FROM_THE_DEALER = 158;
 
-    public static final int PASSES_OF_A_STREAM = 64;
+    private static final int PASSES_OF_A_STREAM = 64;
 
     public static final int GRADIENTS_OF_A_FIT = 24;
 
