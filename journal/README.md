@@ -990,3 +990,5 @@ One entry for each bug, under its id.
 - [5300](5300-each-site-lists-a-datasets-holders.md) Each site lists a dataset's holders
 - [5301](5301-a-ledger-has-an-id.md) A ledger has an id
 - [5302](5302-U13-and-three-limits.md) U13, and three known issues that were limits
+- [5800](5800-the-joined-sum.md) The joined sum, as it was built
+- [5801](5801-one-fit-for-all-runs.md) One fit for all of a script's runs
