@@ -987,8 +987,17 @@ One entry for each bug, under its id.
 
 ## Declarations in place of guesses, memory at safe sites, and joins
 
+- [5100](5100-L16-I4-the-owner-states-the-rows.md) L16, I4: The owner states the rows
+- [5101](5101-I40-I7-an-append-needs-a-stored-key.md) I40, I7: An append needs a key, and a key is a stored column
+- [5102](5102-V2-manifests-are-read.md) V2: Manifests are read
+- [5000](5000-a-second-reading-of-K11-R7-R10.md) A second reading of K11, R7 and R10
+- [5001](5001-carry-the-product-with-the-residual.md) Carry the product with a carried residual
+- [5002](5002-a-mean-is-good-to-a-few-places.md) A compensated mean is good to a few last places
+- [5003](5003-an-approval-covers-a-masked-loss.md) An approval covers the path of a masked loss
 - [5300](5300-each-site-lists-a-datasets-holders.md) Each site lists a dataset's holders
 - [5301](5301-a-ledger-has-an-id.md) A ledger has an id
 - [5302](5302-U13-and-three-limits.md) U13, and three known issues that were limits
 - [5800](5800-the-joined-sum.md) The joined sum, as it was built
 - [5801](5801-one-fit-for-all-runs.md) One fit for all of a script's runs
+- [5004](5004-the-prepared-column.md) The interface of a prepared column
+- [5005](5005-the-certificate.md) The interface of a version's certified groups
