@@ -209,6 +209,7 @@ public record SiteNode(
                 GRACE,
                 logFolders,
                 () -> policy.current().needsApprovals(),
+                config.currency(),
                 config.trial());
     }
 
