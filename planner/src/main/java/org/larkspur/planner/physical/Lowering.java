@@ -126,7 +126,8 @@ public final class Lowering {
                         whole.rewritten(),
                         whole.premises(),
                         whole.pieces(),
-                        Optional.of(found)));
+                        Optional.of(found),
+                        Optional.empty()));
     }
 
     private static boolean isCovered(Coverage need, Aggregate whole) {
