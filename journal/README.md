@@ -1009,5 +1009,7 @@ One entry for each bug, under its id.
 - [5701](5701-the-gate-counts-people.md) The gate counts people
 - [5702](5702-linking-and-private-matching.md) The link's protocol, and private matching
 - [5703](5703-U9-U10-U11-E13-columns-with-gaps.md) U9, U10, U11, E13: a partner's columns with gaps
+- [5800](5800-the-joined-sum.md) The joined sum, as it was built
+- [5801](5801-one-fit-for-all-runs.md) One fit for all of a script's runs
 - [5004](5004-the-prepared-column.md) The interface of a prepared column
 - [5005](5005-the-certificate.md) The interface of a version's certified groups

@@ -47,7 +47,7 @@ class Trial:
         self.folder.mkdir(parents=True)
         options = {"coordinators": scenario.coordinators, "site_memory": f"{record.budget // MIB}MiB"}
         options |= {"workers": f"{self.book.size.lenders[0]}={scenario.workers}"} if scenario.workers else {}
-        options |= {"allow_masked_joins": True} if scenario.masked_joins else {}
+        options |= {"allow_masked_joins": True, "dealers": 0} if scenario.masked_joins else {}
         clocks = separate_clocks() if scenario.separate_clocks else nullcontext()
         with clocks, running_cluster(self.folder / "cluster", self.book.sources(0), **options) as cluster:
             record.logs = {site: Path(cluster.nodes[site]["boundary_log"]) for site in cluster.sites}

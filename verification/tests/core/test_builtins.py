@@ -181,8 +181,8 @@ BY_FORMULA = {
 EFFECTS = {"read", "write", "print", "toString", "stop", "assert"}
 # SystemDS has no text in a matrix. LevelCodesTest holds this to the comparisons that it stands for.
 ON_TEXT = {"is.element"}
-# Nor has it these, which the tests of the language module cover.
-FOR_THE_LIBRARY = {"is.code", "setNames"}
+# Nor has it these, which the tests of the language module and test_joined_logit.py cover.
+FOR_THE_LIBRARY = {"is.code", "setNames", "fitLogit"}
 MISSING = -777
 
 

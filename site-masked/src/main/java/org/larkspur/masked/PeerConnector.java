@@ -46,6 +46,7 @@ final class PeerConnector implements AutoCloseable {
     private final SSLContext tls;
     private final Map<SiteId, InetSocketAddress> partners;
     private final PolicyFile policy;
+    private final Optional<DealerService> dealing;
     private final Optional<ServerSocket> port;
     private final EvictableCallers pending = new EvictableCallers(MOST_HANDSHAKES);
 
@@ -56,7 +57,9 @@ final class PeerConnector implements AutoCloseable {
 
     private volatile BiConsumer<PeerConnection, LinkWire.Offer> lenders = (connection, _) -> connection.close();
 
-    PeerConnector(MaskedExchange.Site site, AwakeClock clock) throws IOException {
+    /** @param dealing present if this site is a dealer */
+    PeerConnector(MaskedExchange.Site site, AwakeClock clock, Optional<DealerService> dealing) throws IOException {
+        this.dealing = dealing;
         this.clock = clock;
         SiteId self = site.id();
         this.tls = site.credentials().sslContext();
@@ -112,6 +115,7 @@ final class PeerConnector implements AutoCloseable {
     @Override
     public void close() {
         port.ifPresent(PeerConnector::closeQuietly);
+        dealing.ifPresent(DealerService::close);
     }
 
     static void closeQuietly(Closeable socket) {
@@ -182,6 +186,9 @@ final class PeerConnector implements AutoCloseable {
                 return true;
             }
             requireExchangeWith(connection.peer());
+            if (call.optIn().hasDealerCall()) {
+                return dealing.isPresent() && dealing.get().answer(connection, call.optIn());
+            }
             return hold(new CallKey(connection.peer(), call.optIn().getStamp()), call);
         } finally {
             calls.release();

@@ -8,6 +8,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -74,7 +75,8 @@ final class LinkingSite implements AutoCloseable {
         evaluator = new Evaluator(1, 1 << 24, root.resolve("spill"));
         PolicyFile policy = new PolicyFile(root.resolve("policy.json"));
         joins = new MaskedJoins(
-                new MaskedExchange.Site(credentials, partners, root.resolve("marks"), store, evaluator, policy, log, 2),
+                new MaskedExchange.Site(
+                        credentials, partners, Set.of(), root.resolve("marks"), store, evaluator, policy, log, 2),
                 Scheduler.system());
     }
 

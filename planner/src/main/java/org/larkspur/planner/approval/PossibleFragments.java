@@ -22,6 +22,7 @@ import org.larkspur.language.Speculation;
 import org.larkspur.language.machine.Script;
 import org.larkspur.planner.cost.DryRun;
 import org.larkspur.planner.cost.GramFamily;
+import org.larkspur.planner.masked.JoinedSum;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.physical.Aggregate;
 import org.larkspur.planner.physical.CallSite;
@@ -96,13 +97,13 @@ final class PossibleFragments {
         }
     }
 
-    /** What the two sites are sent in place of a table that spans them. */
+    /** What the two sites are sent in place of a table or a gradient that spans them. */
     private static List<Fragment> maskedSides(Fragment fragment, SiteGroups groups) {
         return fragment instanceof Fragment.Moments table
                 ? MaskedProduct.of(table, groups)
                         .map(product -> List.<Fragment>of(product.callerSide(), product.hostSide()))
                         .orElse(List.of())
-                : List.of();
+                : JoinedSum.of(fragment, groups).map(JoinedSum::sides).orElse(List.of());
     }
 
     /** Each with whether it is only a premise. */
