@@ -1,5 +1,6 @@
 package org.larkspur.cli.policy;
 
+import org.larkspur.site.policy.PolicyChecks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -62,7 +63,7 @@ final class Lender implements AutoCloseable {
     private final PolicyFile policy;
     private final SiteStore store;
     private final Evaluator evaluator;
-    private final PartRule rule = new PartRule();
+    private final PartRule rule;
     private SortedMap<Long, Loan> book;
 
     Lender(Path root, int threshold, String segments, SortedMap<Long, Loan> book) throws IOException {
@@ -88,6 +89,7 @@ final class Lender implements AutoCloseable {
                         () -> true),
                 export(book));
         this.evaluator = new Evaluator(1, 1 << 26, root.resolve("spill"));
+        this.rule = new PartRule(new PolicyChecks(evaluator.workMemory()));
     }
 
     Holding holding() {

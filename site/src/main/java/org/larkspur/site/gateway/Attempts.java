@@ -25,6 +25,7 @@ import org.larkspur.site.memory.Admission;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.policy.PartRule;
+import org.larkspur.site.policy.PolicyChecks;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.RaritySearch;
 import org.larkspur.site.policy.Screen;
@@ -79,8 +80,8 @@ final class Attempts {
     private final WorkMemory memory;
     private final Admission admission;
     private final Claims claims;
-    private final RaritySearch rarities = new RaritySearch();
-    private final PartRule partRule = new PartRule();
+    private final RaritySearch rarities;
+    private final PartRule partRule;
     private long claimedAt;
 
     Attempts(
@@ -101,6 +102,9 @@ final class Attempts {
         this.memory = evaluator.workMemory();
         this.admission = new Admission(memory, evaluator::roomForValues);
         this.claims = new Claims(store);
+        PolicyChecks checks = new PolicyChecks(memory);
+        this.rarities = new RaritySearch(checks);
+        this.partRule = new PartRule(checks);
         this.clock = clock;
     }
 

@@ -23,14 +23,25 @@ public final class WorkMemory {
 
     public static final long LARGEST_MASKED_PRODUCT = 72 * MIB;
 
+    /** What the policy has for a check that reads no rows. A larger one runs as a build. */
+    public static final long SMALL_CHECK = 8 * MIB;
+
     /** Enough for a burst's gradients, whatever else goes on. */
     private static final long STEPS_FLOOR = 16 * MIB;
 
     /** A step that another site was too busy for is asked again, after this one has freed what the step recalls. */
     private static final long LAST_VERDICTS_FLOOR = 8 * MIB;
 
-    private static final long FLOORS =
-            LAST_VERDICTS_FLOOR + STEPS_FLOOR + LARGEST_LIGHT_CONSUMER + LARGEST_CONSUMER + LARGEST_BUILD;
+    /** Without its findings, the policy would read the rows again for every step. */
+    private static final long FINDINGS_FLOOR = 8 * MIB;
+
+    private static final long FLOORS = SMALL_CHECK
+            + FINDINGS_FLOOR
+            + LAST_VERDICTS_FLOOR
+            + STEPS_FLOOR
+            + LARGEST_LIGHT_CONSUMER
+            + LARGEST_CONSUMER
+            + LARGEST_BUILD;
 
     private final Allowance common = new Allowance(BYTES - FLOORS);
 
@@ -45,13 +56,16 @@ public final class WorkMemory {
     public final Quota lightConsumers;
     public final Quota heavyConsumers;
 
-    /** Tables of moments that are being built, apart from their consumers. */
+    /** Tables of moments that are being built, apart from their consumers, and the policy's checks that read rows. */
     public final Quota builds = new Quota(LARGEST_BUILD, 160 * MIB, common, 64 * MIB);
 
+    public final BuildQueue buildQueue = new BuildQueue(builds);
+    public final Quota smallChecks = new Quota(SMALL_CHECK, 8 * SMALL_CHECK, common, 8 * MIB);
     public final Quota maskedProducts = new Quota(0, 256 * MIB, common, 32 * MIB);
 
     // The caches, which make room or go without.
-    public final Quota tables = new Quota(0, 128 * MIB, common, 32 * MIB);
+    public final Quota tables = new Quota(0, 104 * MIB, common, 32 * MIB);
+    public final Quota findings = new Quota(FINDINGS_FLOOR, 20 * MIB, common, 32 * MIB);
     public final Quota auditSamples = new Quota(0, 16 * MIB, common, 32 * MIB);
     public final Quota lastVerdicts = new Quota(LAST_VERDICTS_FLOOR, 16 * MIB, common, 32 * MIB);
 
@@ -71,6 +85,8 @@ public final class WorkMemory {
                         lightConsumers,
                         heavyConsumers,
                         builds,
+                        smallChecks,
+                        findings,
                         maskedProducts,
                         tables,
                         auditSamples,

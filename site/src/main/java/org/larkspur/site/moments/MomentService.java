@@ -32,6 +32,8 @@ import org.larkspur.gate.TableOutline;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.gram.Panel;
+import org.larkspur.site.memory.BuildQueue;
+import org.larkspur.site.memory.SharedBuilds;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.scan.PlainAggregates;
 import org.larkspur.site.scan.Request;
@@ -75,7 +77,7 @@ public final class MomentService {
         this.scan = scan;
         this.plain = plain;
         this.computedGrams = new ComputedGrams(scan);
-        this.queue = new BuildQueue(memory.builds);
+        this.queue = memory.buildQueue;
         this.evidence = new SharedBuilds<>(memory.tables, MOST_BYTES_OF_EVIDENCE, TableEvidence::bytes, () -> false);
         this.tables =
                 new SharedBuilds<>(memory.tables, memory.tables.limit(), KeptTable::bytes, evidence::dropsColdest);

@@ -1,5 +1,6 @@
 package org.larkspur.site.policy;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
@@ -21,16 +23,30 @@ import org.larkspur.gate.PartRules;
  * arrears are late, the incomes by arrears less those by days late are that borrower's.
  */
 final class Coincidences {
+    // Before any row is read.
+    private static final int BYTES_OF_A_TEST = 1536;
+    private static final int BYTES_OF_A_PAIR = 512;
+
+    private static final long BYTES_OF_PAIRS_AT_ONCE = 2L << 20;
+
     private final Division division;
     private final Groupings groupings;
     private final int threshold;
-    private final int partsHeld;
+    private final Workspace workspace;
+    private final Consumer<List<? extends Division.Tally>> count;
 
-    Coincidences(Division division, Groupings groupings, int threshold, int partsHeld) {
+    /** @param count takes tallies through the division's rows */
+    Coincidences(
+            Division division,
+            Groupings groupings,
+            int threshold,
+            Workspace workspace,
+            Consumer<List<? extends Division.Tally>> count) {
         this.division = division;
         this.groupings = groupings;
         this.threshold = threshold;
-        this.partsHeld = partsHeld;
+        this.workspace = workspace;
+        this.count = count;
     }
 
     /**
@@ -96,18 +112,20 @@ final class Coincidences {
 
     /** The parts that have rows on both sides of each test, if any has. */
     private Map<RowExpr, BitSet> partsDividedBy(Collection<RowExpr> tests) {
-        Map<RowExpr, List<PartTally>> sides = new HashMap<>();
-        tests.forEach(test -> sides.put(
-                test,
-                Stream.of(SummedSet.where(Set.of(test)), SummedSet.outside(Set.of(test)))
-                        .map(side -> new PartTally(side, division, new PartRules(1), 0))
-                        .toList()));
-        division.count(sides.values().stream().flatMap(List::stream).toList(), partsHeld);
-        Map<RowExpr, BitSet> divided = new HashMap<>();
-        sides.forEach((test, own) -> divided.put(
-                test, both(own.getFirst().partsWithRows(), own.getLast().partsWithRows())));
-        divided.values().removeIf(BitSet::isEmpty);
-        return divided;
+        try (var _ = workspace.hold((long) BYTES_OF_A_TEST * tests.size())) {
+            Map<RowExpr, List<PartTally>> sides = new HashMap<>();
+            tests.forEach(test -> sides.put(
+                    test,
+                    Stream.of(SummedSet.where(Set.of(test)), SummedSet.outside(Set.of(test)))
+                            .map(side -> new PartTally(side, division, new PartRules(1), 0))
+                            .toList()));
+            count.accept(sides.values().stream().flatMap(List::stream).toList());
+            Map<RowExpr, BitSet> divided = new HashMap<>();
+            sides.forEach((test, own) -> divided.put(
+                    test, both(own.getFirst().partsWithRows(), own.getLast().partsWithRows())));
+            divided.values().removeIf(BitSet::isEmpty);
+            return divided;
+        }
     }
 
     private static BitSet both(BitSet some, BitSet others) {
@@ -118,13 +136,28 @@ final class Coincidences {
 
     private Map<RowExpr, Optional<PartTally.Thin>> compare(
             Map<RowExpr, BitSet> divided, BiFunction<RowExpr, BitSet, Stream<OverlapTally>> talliesOf) {
-        Map<RowExpr, List<OverlapTally>> pairs = new HashMap<>();
-        divided.forEach(
-                (test, parts) -> pairs.put(test, talliesOf.apply(test, parts).toList()));
-        division.count(pairs.values().stream().flatMap(List::stream).toList(), partsHeld);
         Map<RowExpr, Optional<PartTally.Thin>> found = new HashMap<>();
-        pairs.forEach((test, own) -> found.put(
-                test, own.stream().flatMap(pair -> pair.near().stream()).findFirst()));
+        Map<RowExpr, List<OverlapTally>> pairs = new HashMap<>();
+        try (Workspace.Held memory = workspace.hold(0)) {
+            divided.forEach((test, parts) -> {
+                List<OverlapTally> own = new ArrayList<>();
+                talliesOf.apply(test, parts).forEach(pair -> {
+                    memory.add(BYTES_OF_A_PAIR + parts.size() / Byte.SIZE);
+                    own.add(pair);
+                });
+                pairs.put(test, own);
+                if (memory.bytes() >= BYTES_OF_PAIRS_AT_ONCE || found.size() + pairs.size() == divided.size()) {
+                    count.accept(pairs.values().stream().flatMap(List::stream).toList());
+                    pairs.forEach((each, tallies) -> found.put(
+                            each,
+                            tallies.stream()
+                                    .flatMap(pair -> pair.near().stream())
+                                    .findFirst()));
+                    pairs.clear();
+                    memory.close();
+                }
+            });
+        }
         return found;
     }
 }

@@ -1,8 +1,8 @@
 package org.larkspur.site.policy;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,7 +10,6 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DatasetName;
@@ -26,9 +25,8 @@ final class ColumnRule {
     private final Segments segments;
     private final PartRules rules;
     private final Function<Table, PartCounts> counts;
-    private final Map<DatasetName, List<StoredColumn>> inOrder = new HashMap<>();
-    private final Map<StoredColumn, RowExpr> recipes = new HashMap<>();
-    private final Map<StoredColumn, List<RowExpr>> amountsBefore = new HashMap<>();
+    private final Map<DatasetName, ColumnOrder> orders = new HashMap<>();
+    private final Map<StoredColumn, Boolean> amounts = new HashMap<>();
 
     ColumnRule(Snapshot snapshot, Segments segments, PartRules rules, Function<Table, PartCounts> counts) {
         this.snapshot = snapshot;
@@ -40,7 +38,7 @@ final class ColumnRule {
     /** @param roots its operands, and those of its filters that are no declared segments */
     boolean readsNearCopy(Fragment fragment, List<RecipeColumn> roots) {
         Table first = firstBeside(fragment.cohort().base());
-        Set<StoredColumn> copies = counts.apply(first).nearCopies(first, snapshot, segments, rules);
+        Set<StoredColumn> copies = counts.apply(first).nearCopies(first, snapshot, rules);
         if (copies.isEmpty()) {
             return false;
         }
@@ -61,7 +59,7 @@ final class ColumnRule {
         };
         Table first = firstBeside(fragment.cohort().base());
         Set<Set<StoredColumn>> pairs =
-                sides.isEmpty() ? Set.of() : counts.apply(first).rarePairs(segments, rules, () -> findRarePairs(first));
+                sides.isEmpty() ? Set.of() : counts.apply(first).rarePairs(wholeOf(first), rules, this::isAmount);
         if (pairs.isEmpty()) {
             return false;
         }
@@ -78,7 +76,7 @@ final class ColumnRule {
     Groupings groupingsOf(Table table) {
         DatasetName dataset = table.holding().dataset();
         Table first = firstBeside(dataset);
-        Set<StoredColumn> copies = counts.apply(first).nearCopies(first, snapshot, segments, rules);
+        Set<StoredColumn> copies = counts.apply(first).nearCopies(first, snapshot, rules);
         return new Groupings(
                 segments.columnsBeside(dataset).stream()
                         .filter(column -> !copies.contains(column) || segments.isDeclared(column))
@@ -89,52 +87,32 @@ final class ColumnRule {
 
     boolean isAmount(StoredColumn column) {
         Table table = column.tableIn(snapshot);
-        return counts.apply(table).isAmount(table, column.index());
+        return amounts.computeIfAbsent(column, _ -> counts.apply(table).isAmount(table, column.index()));
     }
 
     /** The numbers that an amount must not nearly repeat in any part. Of two such columns, the earlier may be summed. */
-    List<RowExpr> amountsBefore(StoredColumn column) {
-        return amountsBefore.computeIfAbsent(
-                column,
-                _ -> (isAmount(column) ? before(column) : Stream.<StoredColumn>empty())
-                        .filter(other -> !other.hasLevelsIn(snapshot))
-                        .map(other -> recipes.computeIfAbsent(other, StoredColumn::recipe))
-                        .toList());
+    ColumnOrder.Earlier amountsBefore(StoredColumn column) {
+        return isAmount(column) ? orderOf(column).numbersBefore(column) : ColumnOrder.Earlier.NONE;
     }
 
     /** Likewise the tests for gaps that a test for the gaps of these columns must not nearly repeat. */
-    List<RowExpr> gapsBefore(List<StoredColumn> columns) {
+    ColumnOrder.Earlier gapsBefore(List<StoredColumn> columns) {
         return columns.stream()
-                .flatMap(this::before)
-                .filter(other -> other.gapsIn(snapshot) >= rules.threshold())
-                .distinct()
-                .sorted()
-                .map(other -> other.recipe().map(UnaryOp.IS_NAN))
-                .toList();
+                .map(column -> orderOf(column).gapsBefore(column))
+                .max(Comparator.comparingInt(earlier -> earlier.recipes().size()))
+                .orElse(ColumnOrder.Earlier.NONE);
     }
 
-    private Stream<StoredColumn> before(StoredColumn column) {
-        return inOrder.computeIfAbsent(column.dataset(), segments::columnsBeside).stream()
-                .takeWhile(other -> !other.equals(column));
+    private ColumnOrder orderOf(StoredColumn column) {
+        return orders.computeIfAbsent(column.dataset(), dataset -> {
+            Table first = firstBeside(dataset);
+            return counts.apply(first).order(first, snapshot, rules);
+        });
     }
 
-    private Set<Set<StoredColumn>> findRarePairs(Table table) {
-        List<StoredColumn> sparse = segments.columnsBeside(table.holding().dataset()).stream()
-                .filter(column -> column.hasZerosIn(snapshot))
-                .toList();
-        Map<SummedSet, Long> sets = new LinkedHashMap<>();
-        sparse.stream()
-                .filter(this::isAmount)
-                .forEach(amount -> sparse.stream()
-                        .filter(other -> !other.equals(amount))
-                        .forEach(other -> sets.put(SummedSet.where(Set.of(amount.recipe(), other.recipe())), 0L)));
-        Division whole = new Division(
+    private Division wholeOf(Table table) {
+        return new Division(
                 snapshot, table, Parts.ONE, Parts.ONE, SummedSet.ALL, table.rows(), new TreeSet<>(), List.of());
-        return counts.apply(table).thinAmong(sets, whole, rules, 1).keySet().stream()
-                .map(set -> set.recipes()
-                        .flatMap(recipe -> StoredColumn.of(recipe).stream())
-                        .collect(Collectors.toSet()))
-                .collect(Collectors.toSet());
     }
 
     private static Set<List<StoredColumn>> sharesOf(Set<StoredColumn> pair, Set<Set<StoredColumn>> side) {

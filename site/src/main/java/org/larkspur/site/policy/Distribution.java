@@ -23,6 +23,11 @@ final class Distribution {
         this.tree = new long[bounds.length + 2];
     }
 
+    /** With its place in a map, and without the bounds, which its copies share. */
+    long bytes() {
+        return 128 + (long) Long.BYTES * tree.length;
+    }
+
     Distribution withoutRows() {
         return new Distribution(bounds, mayHaveGaps);
     }

@@ -5,8 +5,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.id.DatasetName;
@@ -33,15 +35,21 @@ record Division(
         long end,
         NavigableSet<Long> batches,
         List<DatasetName> rewritten) {
-    /** A test takes about 50 kB for a block. */
     private static final int RECIPES_AT_ONCE = 128;
-
-    /** A count takes up to 1 kB, as 256 cells of a cross table do. */
-    private static final int COUNTS_AT_ONCE = 1 << 13;
+    private static final long BYTES_AT_ONCE = 6L << 20;
 
     /** Takes a table's rows from the last backwards. */
     interface Tally {
         Stream<RowExpr> recipes();
+
+        /** The most that it holds while rows are added, if so many parts have rows. */
+        long bytes(int partsHeld);
+
+        /** How many pairs of {@link ColumnSet}s it is still comparing. */
+        int openPairs();
+
+        /** Stops comparing what these counts show to be identical or disjoint. That changes no judgement. */
+        void narrow(PairCounts counts);
 
         /** Adds a run of one block's rows. */
         void add(BlockValues block, int[] partOf, long firstRow, int from, int to);
@@ -78,9 +86,9 @@ record Division(
     }
 
     /** Reads back to the cohort's last row, and gives the end of its batch. */
-    long findEnd() {
+    long findEnd(Workspace workspace) {
         long last = 0;
-        try (ColumnReader reader = new ColumnReader()) {
+        try (ColumnReader reader = new ColumnReader(workspace)) {
             for (int index = table.blocks() - 1; last == 0 && index >= batches.getFirst() / Table.BLOCK_ROWS; index--) {
                 int rows = reader.values(cohort.recipes().toList(), snapshot, table, index)
                         .membersOf(cohort)
@@ -120,29 +128,49 @@ record Division(
                 .build());
     }
 
-    /** @param partsHeld a set that has enough rows in so many parts needs no more reading, and most soon have */
-    void count(List<? extends Tally> tallies, int partsHeld) {
+    /**
+     * @param partsHeld a set that has enough rows in so many parts needs no more reading, and most soon have
+     * @param pairs see {@link PairLookup#insteadOf}
+     */
+    void count(
+            List<? extends Tally> tallies,
+            int partsHeld,
+            Workspace workspace,
+            IntFunction<Optional<PairCounts>> pairs) {
         List<Tally> together = new ArrayList<>();
         Set<RowExpr> recipes = new HashSet<>();
-        for (Tally tally : tallies) {
-            if (recipes.size() >= RECIPES_AT_ONCE
-                    || together.size() * (partsHeld + withAllSegments.count() / 256) >= COUNTS_AT_ONCE) {
-                countAndClear(together, partsHeld);
-                recipes.clear();
+        try (Workspace.Held memory = workspace.hold(0)) {
+            for (Tally tally : tallies) {
+                if (recipes.size() >= RECIPES_AT_ONCE || memory.bytes() >= BYTES_AT_ONCE) {
+                    countAndClear(together, partsHeld, workspace, pairs);
+                    recipes.clear();
+                    memory.close();
+                }
+                memory.add(tally.bytes(partsHeld));
+                together.add(tally);
+                tally.recipes().forEach(recipes::add);
             }
-            together.add(tally);
-            tally.recipes().forEach(recipes::add);
+            countAndClear(together, partsHeld, workspace, pairs);
         }
-        countAndClear(together, partsHeld);
     }
 
-    private void countAndClear(List<Tally> open, int partsHeld) {
-        try (ColumnReader reader = new ColumnReader()) {
+    private void countAndClear(
+            List<Tally> open, int partsHeld, Workspace workspace, IntFunction<Optional<PairCounts>> pairs) {
+        if (open.isEmpty()) {
+            return;
+        }
+        Optional<PairCounts> counts = Optional.empty();
+        try (ColumnReader reader = new ColumnReader(workspace)) {
             for (int index = (int) ((end - 1) / Table.BLOCK_ROWS); !open.isEmpty(); index--) {
                 List<RowExpr> recipes = new ArrayList<>(withAllSegments.recipes());
                 recipes.addAll(cohort.nonZero());
                 open.forEach(tally -> tally.recipes().forEach(recipes::add));
                 add(reader.values(recipes, snapshot, table, index), (long) index * Table.BLOCK_ROWS, open, partsHeld);
+                if (counts.isEmpty()) {
+                    counts =
+                            pairs.apply(open.stream().mapToInt(Tally::openPairs).sum());
+                    counts.ifPresent(known -> open.forEach(tally -> tally.narrow(known)));
+                }
             }
         }
     }

@@ -31,7 +31,7 @@ public final class ExposedColumns {
                                 table,
                                 "a value that only a handful of rows have, which you should pool with another",
                                 column -> !table.statistics(column).isFlag(table.rows())
-                                        && new RareValue(table.holding().dataset(), column, true).isFoundIn(table)),
+                                        && new RareValue(table.holding().dataset(), column, true).isFoundIn(table, new Workspace(Long.MAX_VALUE))),
                         warning(
                                 table,
                                 "an amount that is so often 0 that a level or a bin may hold only one, so a flag is safer",
@@ -46,7 +46,7 @@ public final class ExposedColumns {
         if (!segments.beside(dataset).getFirst().dataset().equals(dataset)) {
             return "";
         }
-        return new NearCopies(snapshot, new PartRules(policy.threshold()))
+        return new NearCopies(snapshot, new PartRules(policy.threshold()), new Workspace(Long.MAX_VALUE))
                 .among(segments.columnsBeside(dataset)).entrySet().stream()
                         .map(pair ->
                                 "\nWarning: in %s, no job can use %s, since it says what %s says in all but a few rows"

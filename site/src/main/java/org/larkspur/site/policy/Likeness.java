@@ -2,6 +2,7 @@ package org.larkspur.site.policy;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.larkspur.algebra.rows.RowExpr;
 
 /**
@@ -27,13 +28,29 @@ final class Likeness {
         alike.set(0, earlier.size());
     }
 
-    void add(double value, BlockValues block, int row) {
+    /** @param rows of the block */
+    void add(double[] values, BlockValues block, BitSet rows) {
         for (int i = alike.nextSetBit(0); i >= 0; i = alike.nextSetBit(i + 1)) {
-            if (Double.compare(value + 0.0, block.cellsOf(earlier.get(i))[row] + 0.0) != 0) {
-                alike.set(i, ++differing[i] < threshold);
-            } else if (Math.abs(value) > 0) {
-                agreeing[i] = Math.min(agreeing[i] + 1, threshold);
+            double[] others = block.cellsOf(earlier.get(i));
+            for (int row = rows.nextSetBit(0); row >= 0 && differing[i] < threshold; row = rows.nextSetBit(row + 1)) {
+                if (Double.compare(values[row] + 0.0, others[row] + 0.0) != 0) {
+                    differing[i]++;
+                } else if (Math.abs(values[row]) > 0) {
+                    agreeing[i] = Math.min(agreeing[i] + 1, threshold);
+                }
             }
+            alike.set(i, differing[i] < threshold);
+        }
+    }
+
+    int stillAlike() {
+        return alike.cardinality();
+    }
+
+    /** Stops comparing with those that differ in no row at all, since an exact copy is no near copy. */
+    void drop(Predicate<RowExpr> isCopy) {
+        for (int i = alike.nextSetBit(0); i >= 0; i = alike.nextSetBit(i + 1)) {
+            alike.set(i, !isCopy.test(earlier.get(i)));
         }
     }
 

@@ -28,6 +28,8 @@ final class NearCopies {
     /** A column with more is compared as a number. */
     private static final int MOST_LEVELS = 256;
 
+    private static final int BYTES_OF_A_PAIR = 256;
+
     private record Pair(StoredColumn earlier, StoredColumn later, Comparison comparison) {}
 
     private interface Comparison {
@@ -39,8 +41,10 @@ final class NearCopies {
 
     private final Snapshot snapshot;
     private final PartRules rules;
+    private final Workspace workspace;
 
-    NearCopies(Snapshot snapshot, PartRules rules) {
+    NearCopies(Snapshot snapshot, PartRules rules, Workspace workspace) {
+        this.workspace = workspace;
         this.snapshot = snapshot;
         this.rules = rules;
     }
@@ -50,7 +54,8 @@ final class NearCopies {
         List<StoredColumn> columns = all.stream().filter(this::varies).toList();
         int[] codes = columns.stream().mapToInt(this::codesOf).toArray();
         List<Pair> open = new ArrayList<>();
-        try (ColumnReader reader = new ColumnReader()) {
+        try (ColumnReader reader = new ColumnReader(workspace);
+                Workspace.Held memory = workspace.hold(2L * ColumnReader.BYTES_OF_A_COLUMN * columns.size())) {
             // The first block settles nearly all pairs, which are too many to hold.
             Predicate<Pair> differAtOnce = differAfter(0, reader);
             for (int later = 0; later < codes.length; later++) {
@@ -58,9 +63,11 @@ final class NearCopies {
                     Comparison comparison = codes[earlier] > 0 && codes[later] > 0
                             ? new OfLevels(codes[earlier], codes[later])
                             : new OfNumbers();
-                    Stream.of(new Pair(columns.get(earlier), columns.get(later), comparison))
-                            .filter(differAtOnce.negate())
-                            .forEach(open::add);
+                    Pair pair = new Pair(columns.get(earlier), columns.get(later), comparison);
+                    if (!differAtOnce.test(pair)) {
+                        memory.add(BYTES_OF_A_PAIR + Double.BYTES * (codes[earlier] + 1L) * (codes[later] + 1));
+                        open.add(pair);
+                    }
                 }
             }
             for (int block = 1;

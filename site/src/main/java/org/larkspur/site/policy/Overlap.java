@@ -64,6 +64,12 @@ final class Overlap {
         this.values = other instanceof Grouping.Bands ? null : new double[0];
     }
 
+    /** The most that one holds: four lists of extremes, and two counts for each value. */
+    static long bytes(Grouping other, int threshold) {
+        long values = Math.max(MOST_VALUES, other instanceof Grouping.Levels levels ? levels.gaps() : 0) + 1L;
+        return 384 + Double.BYTES * (4L * threshold + 3 * values);
+    }
+
     void add(boolean passesTest, double value) {
         Side side = passesTest ? inside : outside;
         side.rows++;

@@ -1,7 +1,9 @@
 package org.larkspur.site.policy;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.rows.RowExpr;
 
@@ -31,6 +33,38 @@ final class OverlapTally implements Division.Tally {
     @Override
     public Stream<RowExpr> recipes() {
         return Stream.of(test);
+    }
+
+    @Override
+    public long bytes(int partsHeld) {
+        return (long) Integer.BYTES * open.length() + open.cardinality() * Overlap.bytes(other, threshold);
+    }
+
+    @Override
+    public int openPairs() {
+        return pairOfGaps().isEmpty() ? 0 : 1;
+    }
+
+    /** A test that takes exactly another column's gaps is at distance 0 from that column's groups, in any batch of the part. */
+    @Override
+    public void narrow(PairCounts counts) {
+        List<ColumnSet> pair = pairOfGaps();
+        if (!pair.isEmpty()) {
+            IntStream.of(open.stream().toArray())
+                    .filter(part -> counts.areSameIn(part, pair.getFirst(), pair.getLast()))
+                    .forEach(open::clear);
+        }
+    }
+
+    /** Empty unless it compares one stored column's gaps with another stored column. */
+    private List<ColumnSet> pairOfGaps() {
+        Optional<ColumnSet> tested = ColumnSet.of(test).filter(ColumnSet::isGaps);
+        Optional<StoredColumn> column = StoredColumn.of(other.recipe());
+        return tested.isPresent()
+                        && column.isPresent()
+                        && (other instanceof Grouping.Bins || other instanceof Grouping.Levels)
+                ? List.of(tested.get(), ColumnSet.gapsOf(column.get()))
+                : List.of();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package org.larkspur.site.policy;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -8,112 +7,119 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PartRules;
+import org.larkspur.site.policy.Findings.Kind;
+import org.larkspur.site.policy.Findings.Question;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
-/** Finds which sets are thin in one table of one version, and remembers that. */
+/** Finds, for one check, which sets are thin in one table of one version. It reads only what no earlier check has found. */
 final class PartCounts {
     private static final int MOST_PARTS = 1 << 16;
-    private static final int MOST_FINDINGS = 1 << 14;
 
     /** A code or a count has no more different values than this, and all are whole numbers of up to two digits. */
     private static final int MOST_CODES = 12;
 
     private static final int LARGEST_CODE = 99;
 
-    /** Bounds the memory of the counts that are under way. */
-    private static final Semaphore READERS =
-            new Semaphore(Math.min(4, Runtime.getRuntime().availableProcessors()), true);
+    private static final int BYTES_OF_A_COLUMN = 96;
+    private static final int BYTES_OF_A_PAIR = 128;
+
+    private static final Kind<Census> CENSUS = Kind.small("census");
+    private static final Kind<Optional<PartTally.Thin>> THIN = Kind.small("thin");
+    private static final Kind<Long> END = Kind.small("end");
+    private static final Kind<Boolean> IS_AMOUNT = Kind.small("amount");
+    private static final Kind<ColumnOrder> ORDER = new Kind<>("order", ColumnOrder::bytes);
+    private static final Kind<Set<StoredColumn>> NEAR_COPIES =
+            new Kind<>("near copies", columns -> (long) BYTES_OF_A_COLUMN * columns.size());
+    private static final Kind<Set<Set<StoredColumn>>> RARE_PAIRS =
+            new Kind<>("rare pairs", pairs -> (long) BYTES_OF_A_PAIR * pairs.size());
 
     record Census(int partsHeld, Optional<PartTally.Thin> thin) {}
 
-    private record Question(Lineage subject, int threshold) {}
+    private final Findings findings;
+    private final Workspace workspace;
+    private final Segments segments;
+    private final Lineage declared;
+    private final Map<Division, PairLookup> pairs = new HashMap<>();
 
-    private final Map<Question, Census> censuses = new ConcurrentHashMap<>();
-    private final Map<Question, Optional<PartTally.Thin>> findings = new ConcurrentHashMap<>();
-    private final Map<Question, Optional<PartTally.Thin>> unions = new ConcurrentHashMap<>();
-    private final Map<Question, Set<StoredColumn>> nearCopies = new ConcurrentHashMap<>();
-    private final Map<Question, Set<Set<StoredColumn>>> rarePairs = new ConcurrentHashMap<>();
-    private final Map<Question, Long> ends = new ConcurrentHashMap<>();
-    private final Map<Integer, Boolean> amounts = new ConcurrentHashMap<>();
+    PartCounts(Findings findings, Segments segments) {
+        this.findings = findings;
+        this.workspace = findings.workspace();
+        this.segments = segments;
+        this.declared = segments.lineage();
+    }
 
     /** Whether each part has no rows or so many, in all and since each earlier version. */
     Census census(Division division, int least) {
         if (division.withAllSegments().count() > MOST_PARTS) {
             return new Census(0, Optional.of(new PartTally.Thin(0, 0, false)));
         }
-        return withRoom(censuses).computeIfAbsent(new Question(division.lineage(), least), _ -> {
+        return findings.read(CENSUS.about(division.lineage(), least), () -> {
             PartTally all = new PartTally(SummedSet.ALL, division, new PartRules(least), 0);
-            read(() -> division.count(List.of(all), (int) division.parts().mostHeld(division.snapshot())));
+            count(division, List.of(all), (int) division.parts().mostHeld(division.snapshot()));
             return new Census(all.partsWithRows().cardinality(), all.thin());
         });
     }
 
-    /** @param sets with the lowest row that must be counted of each */
+    /** @param lowestRow the lowest that must be counted of each set */
     Map<SummedSet, PartTally.Thin> thinAmong(
-            Map<SummedSet, Long> sets, Division division, PartRules rules, int partsHeld) {
+            Set<SummedSet> sets,
+            ToLongFunction<SummedSet> lowestRow,
+            Division division,
+            PartRules rules,
+            int partsHeld) {
         Lineage context = division.lineage();
-        Map<SummedSet, PartTally.Thin> thin = new HashMap<>();
-        Map<Question, PartTally> open = new LinkedHashMap<>();
-        sets.forEach((set, lowestRow) -> {
-            Question question = new Question(set.nameWithin(context), rules.threshold());
-            Optional.ofNullable(findings.get(question))
-                    .ifPresentOrElse(
-                            known -> known.ifPresent(place -> thin.put(set, place)),
-                            () -> open.put(question, new PartTally(set, division, rules, lowestRow)));
+        return remembered(sets, set -> THIN.about(set.nameWithin(context), rules.threshold()), open -> {
+            List<PartTally> tallies = open.stream()
+                    .map(set -> new PartTally(set, division, rules, lowestRow.applyAsLong(set)))
+                    .toList();
+            count(division, tallies, partsHeld);
+            return tallies.stream().collect(Collectors.toMap(PartTally::set, PartTally::thin));
         });
-        if (!open.isEmpty()) {
-            read(() -> division.count(List.copyOf(open.values()), partsHeld));
-        }
-        open.forEach((question, tally) -> {
-            withRoom(findings).put(question, tally.thin());
-            tally.thin().ifPresent(place -> thin.put(tally.set(), place));
-        });
-        return thin;
     }
 
     /** Those of the splits that some part does not allow. */
     Map<Split, PartTally.Thin> refusedAmong(Set<Split> splits, Division division, int threshold, int partsHeld) {
         Lineage context = division.ofAllParts().lineage();
-        Function<Split, Question> questionOf = split -> new Question(
-                Lineage.of("split").add(context).add(split.lineage()).build(), threshold);
-        Map<Split, PartTally.Thin> refused = new HashMap<>();
-        Map<RowExpr, List<Split>> open = new HashMap<>();
-        for (Split split : splits) {
-            Optional.ofNullable(findings.get(questionOf.apply(split)))
-                    .ifPresentOrElse(
-                            known -> known.ifPresent(place -> refused.put(split, place)),
-                            () -> open.computeIfAbsent(split.variable(), _ -> new ArrayList<>())
-                                    .add(split));
-        }
-        open.values()
-                .forEach(own -> read(() -> {
-                    SplitTally tally = new SplitTally(own, division, threshold, partsHeld);
-                    for (Split split : own) {
-                        Optional<PartTally.Thin> found = tally.objectionTo(split);
-                        withRoom(findings).put(questionOf.apply(split), found);
-                        found.ifPresent(place -> refused.put(split, place));
+        return remembered(
+                splits,
+                split -> THIN.about(
+                        Lineage.of("split").add(context).add(split.lineage()).build(), threshold),
+                open -> {
+                    Map<Split, Optional<PartTally.Thin>> found = new HashMap<>();
+                    for (List<Split> own : open.stream()
+                            .collect(Collectors.groupingBy(Split::variable))
+                            .values()) {
+                        try (SplitTally tally = new SplitTally(own, division, threshold, partsHeld, workspace)) {
+                            own.forEach(split -> found.put(split, tally.objectionTo(split)));
+                        }
                     }
-                }));
-        return refused;
+                    return found;
+                });
+    }
+
+    Coincidences coincidences(Division division, Groupings groupings, int threshold, int partsHeld) {
+        return new Coincidences(
+                division, groupings, threshold, workspace, tallies -> count(division, tallies, partsHeld));
     }
 
     /** Those of the tests that nearly coincide with another column's groups in some part. */
     Map<RowExpr, PartTally.Thin> coincidingAmong(
-            Set<RowExpr> tests, Division division, Segments segments, int threshold, Supplier<Coincidences> search) {
-        Function<RowExpr, Question> ofUnionsOf = questionsOf("unions", division, segments, threshold);
-        return remembered(tests, questionsOf("test", division, segments, threshold), open -> {
+            Set<RowExpr> tests, Division division, int threshold, Supplier<Coincidences> search) {
+        Function<RowExpr, Question<Optional<PartTally.Thin>>> ofUnionsOf = questionsOf("unions", division, threshold);
+        return remembered(tests, questionsOf("test", division, threshold), open -> {
             Coincidences coincidences = search.get();
-            Function<StoredColumn, Optional<PartTally.Thin>> ofUnions = column -> withRoom(unions)
-                    .computeIfAbsent(ofUnionsOf.apply(column.recipe()), _ -> coincidences.ofUnions(column));
+            Function<StoredColumn, Optional<PartTally.Thin>> ofUnions =
+                    column -> findings.read(ofUnionsOf.apply(column.recipe()), () -> coincidences.ofUnions(column));
             Map<RowExpr, Optional<PartTally.Thin>> near = coincidences.ofTests(open);
             near.replaceAll((test, found) ->
                     found.or(() -> Optional.of(RecipeColumn.of(test, 0).storedBeneath())
@@ -125,36 +131,52 @@ final class PartCounts {
 
     /** Those of the tests of curves and ratios that nearly coincide with their own columns' groups. */
     Map<RowExpr, PartTally.Thin> nearTheirOperands(
-            Set<RowExpr> tests, Division division, Segments segments, int threshold, Supplier<Coincidences> search) {
+            Set<RowExpr> tests, Division division, int threshold, Supplier<Coincidences> search) {
         return remembered(
                 tests,
-                questionsOf("curve", division, segments, threshold),
+                questionsOf("curve", division, threshold),
                 open -> search.get().ofCurves(open));
     }
 
-    private static Function<RowExpr, Question> questionsOf(
-            String kind, Division division, Segments segments, int threshold) {
-        Lineage context =
-                Lineage.of(kind).add(division.lineage()).add(segments.lineage()).build();
-        return recipe -> new Question(
+    private Function<RowExpr, Question<Optional<PartTally.Thin>>> questionsOf(
+            String kind, Division division, int threshold) {
+        Lineage context = Lineage.of(kind).add(division.lineage()).add(declared).build();
+        return recipe -> THIN.about(
                 Lineage.of("coincidence").add(context).add(recipe.lineage()).build(), threshold);
     }
 
-    private Map<RowExpr, PartTally.Thin> remembered(
-            Set<RowExpr> tests,
-            Function<RowExpr, Question> questionOf,
-            Function<List<RowExpr>, Map<RowExpr, Optional<PartTally.Thin>>> search) {
-        Map<RowExpr, PartTally.Thin> near = new HashMap<>();
-        List<RowExpr> open = new ArrayList<>();
-        for (RowExpr test : tests) {
-            Optional.ofNullable(findings.get(questionOf.apply(test)))
-                    .ifPresentOrElse(known -> known.ifPresent(place -> near.put(test, place)), () -> open.add(test));
+    /** @param search is given those of which nothing is known. It may leave out any that it has no objection to */
+    private <T> Map<T, PartTally.Thin> remembered(
+            Set<T> subjects,
+            Function<T, Question<Optional<PartTally.Thin>>> questionOf,
+            Function<List<T>, Map<T, Optional<PartTally.Thin>>> search) {
+        Map<T, PartTally.Thin> thin = new HashMap<>();
+        Map<T, Question<Optional<PartTally.Thin>>> open = new LinkedHashMap<>();
+        for (T subject : subjects) {
+            Question<Optional<PartTally.Thin>> question = questionOf.apply(subject);
+            findings.known(question)
+                    .ifPresentOrElse(
+                            known -> known.ifPresent(place -> thin.put(subject, place)),
+                            () -> open.put(subject, question));
         }
         if (!open.isEmpty()) {
-            read(() -> search.apply(open).forEach((test, found) -> found.ifPresent(place -> near.put(test, place))));
-            open.forEach(test -> withRoom(findings).put(questionOf.apply(test), Optional.ofNullable(near.get(test))));
+            workspace.require(ColumnReader.BYTES);
+            Map<T, Optional<PartTally.Thin>> found = search.apply(List.copyOf(open.keySet()));
+            open.forEach((subject, question) -> {
+                Optional<PartTally.Thin> own = found.getOrDefault(subject, Optional.empty());
+                findings.keep(question, own);
+                own.ifPresent(place -> thin.put(subject, place));
+            });
         }
-        return near;
+        return thin;
+    }
+
+    private void count(Division division, List<? extends Division.Tally> tallies, int partsHeld) {
+        division.count(tallies, partsHeld, workspace, pairsOf(division)::insteadOf);
+    }
+
+    private PairLookup pairsOf(Division division) {
+        return pairs.computeIfAbsent(division.plain(), plain -> new PairLookup(findings, plain, segments));
     }
 
     /** Without the batches that came after the cohort's last row. */
@@ -162,31 +184,63 @@ final class PartCounts {
         if (division.batches().isEmpty() || division.cohort().equals(SummedSet.ALL)) {
             return division;
         }
-        return division.endingAt(
-                withRoom(ends).computeIfAbsent(new Question(division.lineage(), 0), _ -> division.findEnd()));
+        return division.endingAt(findings.read(END.about(division.lineage(), 0), () -> division.findEnd(workspace)));
+    }
+
+    /** Of the table's borrowers. */
+    ColumnOrder order(Table table, Snapshot snapshot, PartRules rules) {
+        Question<ColumnOrder> question = ORDER.about(declared, rules.threshold());
+        return findings.known(question).orElseGet(() -> {
+            List<StoredColumn> columns = segments.columnsBeside(table.holding().dataset());
+            workspace.take((long) ColumnOrder.BYTES_OF_A_COLUMN * columns.size());
+            ColumnOrder order = new ColumnOrder(columns, snapshot, rules.threshold());
+            findings.keep(question, order);
+            return order;
+        });
     }
 
     /** The columns of the table's borrowers that nearly repeat an earlier one. */
-    Set<StoredColumn> nearCopies(Table table, Snapshot snapshot, Segments segments, PartRules rules) {
-        return withRoom(nearCopies)
-                .computeIfAbsent(
-                        new Question(segments.lineage(), rules.threshold()),
-                        _ -> new NearCopies(snapshot, rules)
-                                .among(segments.columnsBeside(table.holding().dataset()))
-                                .keySet());
+    Set<StoredColumn> nearCopies(Table table, Snapshot snapshot, PartRules rules) {
+        return findings.read(
+                NEAR_COPIES.about(declared, rules.threshold()),
+                () -> new NearCopies(snapshot, rules, workspace)
+                        .among(segments.columnsBeside(table.holding().dataset()))
+                        .keySet());
     }
 
-    Set<Set<StoredColumn>> rarePairs(Segments segments, PartRules rules, Supplier<Set<Set<StoredColumn>>> search) {
-        return withRoom(rarePairs)
-                .computeIfAbsent(new Question(segments.lineage(), rules.threshold()), _ -> search.get());
+    /** Each amount that has zeros, with each other column that has zeros and is not zero in a few of the same rows. */
+    Set<Set<StoredColumn>> rarePairs(Division whole, PartRules rules, Predicate<StoredColumn> isAmount) {
+        return findings.read(RARE_PAIRS.about(declared, rules.threshold()), () -> {
+            List<StoredColumn> sparse = segments
+                    .columnsBeside(whole.table().holding().dataset())
+                    .stream()
+                    .filter(column -> column.hasZerosIn(whole.snapshot()))
+                    .toList();
+            List<StoredColumn> amounts = sparse.stream().filter(isAmount).toList();
+            Set<Set<StoredColumn>> rare = new HashSet<>();
+            if (amounts.isEmpty() || sparse.size() < 2) {
+                return rare;
+            }
+            PairCounts counts = pairsOf(whole).counted();
+            for (StoredColumn amount : amounts) {
+                for (StoredColumn other : sparse) {
+                    if (!other.equals(amount)
+                            && rules.isThin(counts.shared(0, ColumnSet.nonZeroOf(amount), ColumnSet.nonZeroOf(other)))
+                            && rare.add(Set.of(amount, other))) {
+                        workspace.take(BYTES_OF_A_PAIR);
+                    }
+                }
+            }
+            return rare;
+        });
     }
 
     boolean isAmount(Table table, int column) {
-        return amounts.computeIfAbsent(column, _ -> {
+        return findings.read(IS_AMOUNT.about(column, 0), () -> {
             Set<Double> values = new HashSet<>();
             if (!Segments.hasLevels(table.holding().schema().columns().get(column))
                     && !table.statistics(column).isFlag(table.rows())) {
-                ColumnReader.readWhile(table, List.of(column), cells -> {
+                ColumnReader.readWhile(table, List.of(column), workspace, cells -> {
                     DoubleStream.of(cells.get(column)).forEach(values::add);
                     return areCodes(values);
                 });
@@ -199,21 +253,5 @@ final class PartCounts {
         return values.size() <= MOST_CODES
                 && values.stream()
                         .allMatch(value -> value.isNaN() || (value % 1 == 0 && Math.abs(value) <= LARGEST_CODE));
-    }
-
-    private static void read(Runnable count) {
-        READERS.acquireUninterruptibly();
-        try {
-            count.run();
-        } finally {
-            READERS.release();
-        }
-    }
-
-    private static <T> Map<Question, T> withRoom(Map<Question, T> known) {
-        if (known.size() > MOST_FINDINGS) {
-            known.clear();
-        }
-        return known;
     }
 }

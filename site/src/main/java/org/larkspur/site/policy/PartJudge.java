@@ -3,7 +3,6 @@ package org.larkspur.site.policy;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -12,8 +11,12 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,14 +45,20 @@ import org.slf4j.LoggerFactory;
 final class PartJudge {
     private static final Logger LOG = LoggerFactory.getLogger(PartJudge.class);
 
-    /** Over all the steps of its recipes. Each takes 8 kB for a block. */
+    /** Over all the steps of its recipes. */
     private static final int MOST_COLUMNS_OF_A_SET = 1 << 15;
+
+    /** For each column of each step, while its fragment is taken apart. */
+    private static final int BYTES_OF_A_COLUMN = 256;
+
+    /** For each sum, test and split, until the step's are counted. */
+    private static final int BYTES_OF_A_QUESTION = 768;
 
     /** The sets behind the fragment at one position of the step. */
     private record Sum(
             int position,
             boolean isProbe,
-            List<SummedSet> sets,
+            ThinSets.Search sets,
             List<Split> splits,
             Set<RowExpr> tests,
             List<RowExpr> ofCurves) {}
@@ -61,6 +70,8 @@ final class PartJudge {
     private final ColumnRule columns;
     private final GroupingTests grouping;
     private final Function<Table, PartCounts> counts;
+    private final Workspace workspace;
+    private final ThinSets thinSets;
 
     /** Into which a procedure's arguments cut the rows. An approved script has only its fragments' filters. */
     private final Optional<Parts> partsOfJob;
@@ -70,11 +81,20 @@ final class PartJudge {
     private final Map<Division, PartCounts.Census> censuses = new HashMap<>();
 
     PartJudge(
-            Snapshot snapshot, Segments segments, Screen screen, PartRules rules, Function<Table, PartCounts> counts) {
+            Snapshot snapshot,
+            Segments segments,
+            Screen screen,
+            PartRules rules,
+            PolicyChecks checks,
+            Workspace workspace) {
         this.snapshot = snapshot;
         this.segments = segments;
         this.rules = rules;
-        this.counts = counts;
+        this.workspace = workspace;
+        Map<Table, PartCounts> byTable = new HashMap<>();
+        this.counts = table ->
+                byTable.computeIfAbsent(table, _ -> new PartCounts(checks.findingsOn(table, workspace), segments));
+        this.thinSets = new ThinSets(workspace, this::thinAmong);
         this.columns = new ColumnRule(snapshot, segments, rules, counts);
         this.screen = screen;
         this.grouping = new GroupingTests(screen.splits().orElseGet(Splits::new), snapshot, segments);
@@ -102,12 +122,22 @@ final class PartJudge {
                 // Whatever the gate said, since its refusal would tell where the rows lie.
                 left.set(i, new Verdict.Refused(Refusal.EXTREME_SCALE));
             } else if (left.get(i) instanceof Cleared cleared && leaves.test(i)) {
-                Optional<Refusal> objection = collect(i, fragments.get(i).orElseThrow(), cleared.partial(), sums);
-                left.set(i, objection.<Verdict>map(Verdict.Refused::new).orElse(cleared));
+                Fragment fragment = fragments.get(i).orElseThrow();
+                try (var _ = workspace.hold(BYTES_OF_A_COLUMN * columnsTakenApart(fragment))) {
+                    Optional<Refusal> objection = collect(i, fragment, cleared.partial(), sums);
+                    left.set(i, objection.<Verdict>map(Verdict.Refused::new).orElse(cleared));
+                }
             }
         }
         sums.forEach((division, own) -> refuseThin(division, own, left));
         return left;
+    }
+
+    private static long columnsTakenApart(Fragment fragment) {
+        return RowExpr.inputsFirst(fragment.roots()).stream()
+                .distinct()
+                .mapToLong(RowExpr::cols)
+                .sum();
     }
 
     /** Adds the fragment to those whose sets must be counted, unless it is settled without that. */
@@ -164,7 +194,9 @@ final class PartJudge {
         List<RowExpr> ofCurves = tests.stream()
                 .filter(test -> !onlyLooks && grouping.isOfCurve(test))
                 .toList();
-        Sum testsAlone = new Sum(position, GateProbe.is(fragment), List.of(), List.of(), tests, ofCurves);
+        workspace.take(BYTES_OF_A_QUESTION * (1L + tests.size()));
+        Sum testsAlone =
+                new Sum(position, GateProbe.is(fragment), thinSets.searchIn(division), List.of(), tests, ofCurves);
         if (reach == GateProbe.Reach.JOB) {
             // What is chance in each small part may be none in all of them together.
             sums.computeIfAbsent(divisionOf(fragment, own, cohort), _ -> new ArrayList<>())
@@ -175,10 +207,12 @@ final class PartJudge {
             sums.computeIfAbsent(division, _ -> new ArrayList<>()).add(testsAlone);
             return Optional.empty();
         }
-        Set<SummedSet> sets = summed.behind(released);
-        if (!onlyCounts) {
-            sets.addAll(summed.gapsBeneath(roots));
-        }
+        BiConsumer<Boolean, Consumer<SummedSet>> forEachSet = (onlyBins, action) -> {
+            summed.forEachBehind(released, onlyBins, workspace, action);
+            if (!onlyCounts) {
+                summed.gapsBeneath(roots).forEach(action);
+            }
+        };
         // No difference of two extremes gives a sum, so their edges matter only if a probe asks about them.
         List<Split> splits = screen.splits()
                 .filter(_ -> !(fragment instanceof Fragment.Extremes) || reach != GateProbe.Reach.COHORT)
@@ -188,18 +222,26 @@ final class PartJudge {
                 RowExpr.inputsFirst(splits.stream().map(Split::variable).toList()))) {
             return Optional.of(Refusal.TOO_LARGE);
         }
-        if (cannotBeRead(steps)
-                && sets.removeIf(
-                        set -> cannotBeRead(RowExpr.inputsFirst(set.recipes().toList())))
-                && isDivided) {
-            return Optional.of(Refusal.TOO_LARGE);
+        workspace.take((long) BYTES_OF_A_QUESTION * splits.size());
+        boolean isLong = cannotBeRead(steps);
+        Predicate<SummedSet> isTooLong =
+                set -> isLong && cannotBeRead(RowExpr.inputsFirst(set.recipes().toList()));
+        if (isLong && isDivided) {
+            AtomicBoolean found = new AtomicBoolean();
+            forEachSet.accept(false, set -> found.set(found.get() || isTooLong.test(set)));
+            if (found.get()) {
+                return Optional.of(Refusal.TOO_LARGE);
+            }
         }
         for (Division each : onlyCounts ? division.forCounts() : List.of(division)) {
-            List<SummedSet> counted = sets.stream()
-                    .filter(set -> lowestRowOf(set, each) < each.table().rows())
-                    .toList();
+            ThinSets.Search search = thinSets.searchIn(each);
+            forEachSet.accept(!isDivided, set -> {
+                if (lowestRowOf(set, each) < each.table().rows() && !isTooLong.test(set)) {
+                    search.add(set);
+                }
+            });
             sums.computeIfAbsent(each, _ -> new ArrayList<>())
-                    .add(new Sum(position, GateProbe.is(fragment), counted, splits, tests, ofCurves));
+                    .add(new Sum(position, GateProbe.is(fragment), search, splits, tests, ofCurves));
         }
         return Optional.empty();
     }
@@ -215,39 +257,40 @@ final class PartJudge {
                                         .isPresent());
     }
 
+    private Map<SummedSet, PartTally.Thin> thinAmong(Division division, Set<SummedSet> sets) {
+        int partsHeld = censusOf(division.ofAllParts()).partsHeld();
+        return counts.apply(division.table())
+                .thinAmong(sets, set -> lowestRowOf(set, division), division, rules, partsHeld);
+    }
+
     private void refuseThin(Division division, List<Sum> sums, List<Verdict> verdicts) {
-        Map<SummedSet, Long> sets = new LinkedHashMap<>();
-        sums.forEach(sum -> sum.sets.forEach(set -> sets.put(set, lowestRowOf(set, division))));
         PartCounts known = counts.apply(division.table());
         int partsHeld = censusOf(division.ofAllParts()).partsHeld();
-        Map<SummedSet, PartTally.Thin> thin = known.thinAmong(sets, division, rules, partsHeld);
         Map<Split, PartTally.Thin> refused = known.refusedAmong(
                 sums.stream().flatMap(sum -> sum.splits.stream()).collect(Collectors.toSet()),
                 division,
                 rules.threshold(),
                 partsHeld);
         List<Sum> passed = sums.stream()
-                .filter(sum -> sum.sets.stream().noneMatch(thin::containsKey)
-                        && sum.splits.stream().noneMatch(refused::containsKey))
+                .filter(sum ->
+                        sum.sets.firstThin().isEmpty() && sum.splits.stream().noneMatch(refused::containsKey))
                 .toList();
         Division plain = division.plain();
         Supplier<Coincidences> search =
-                () -> new Coincidences(plain, columns.groupingsOf(division.table()), rules.threshold(), partsHeld);
+                () -> known.coincidences(plain, columns.groupingsOf(division.table()), rules.threshold(), partsHeld);
         Map<RowExpr, PartTally.Thin> near = known.coincidingAmong(
                 passed.stream().flatMap(sum -> sum.tests.stream()).collect(Collectors.toSet()),
                 plain,
-                segments,
                 rules.threshold(),
                 search);
         Map<RowExpr, PartTally.Thin> nearOperands = known.nearTheirOperands(
                 passed.stream().flatMap(sum -> sum.ofCurves.stream()).collect(Collectors.toSet()),
                 plain,
-                segments,
                 rules.threshold(),
                 search);
         Set<String> places = new TreeSet<>();
         for (Sum sum : sums) {
-            Optional<PartTally.Thin> ofSet = firstAmong(sum.sets, thin);
+            Optional<PartTally.Thin> ofSet = sum.sets.firstThin();
             Refusal undivided = ofSet.isPresent() ? Refusal.NEARLY_CONSTANT : Refusal.CLOSE_BINS;
             ofSet.or(() -> firstAmong(sum.splits, refused))
                     .or(() -> firstAmong(sum.tests, near))

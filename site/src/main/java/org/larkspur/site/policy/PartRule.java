@@ -2,20 +2,16 @@ package org.larkspur.site.policy;
 
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PartRules;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.store.Snapshot;
-import org.larkspur.site.store.Table;
 
 /**
  * Under approvals, a sum leaves only if it could leave for each part of the site's rows alone, and for each part's new rows.
@@ -23,10 +19,11 @@ import org.larkspur.site.store.Table;
  * has cleared.
  */
 public final class PartRule {
-    private static final Executor THREADS = Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("parts").daemon().factory());
+    private final PolicyChecks checks;
 
-    private final Map<Table, PartCounts> counts = Collections.synchronizedMap(new WeakHashMap<>());
+    public PartRule(PolicyChecks checks) {
+        this.checks = checks;
+    }
 
     /** Numbers the combinations of the declared segments and folds that a cohort tests. */
     public static RowExpr partOfEachRow(Cohort cohort, SitePolicy policy, Snapshot snapshot) {
@@ -56,12 +53,10 @@ public final class PartRule {
         }
         List<Optional<Fragment>> fragments = script.keptRecipes().spelledOut(work);
         Screen screen = script.under(approvals, snapshot.holdings());
-        PartJudge judge = new PartJudge(
-                snapshot,
-                approvals.segmentsOf(snapshot.holdings()),
-                screen,
-                new PartRules(threshold),
-                table -> counts.computeIfAbsent(table, _ -> new PartCounts()));
-        return evaluation.thenApplyAsync(verdicts -> judge.overrule(verdicts, fragments, i -> i >= probes), THREADS);
+        Segments segments = approvals.segmentsOf(snapshot.holdings());
+        return evaluation.thenCompose(verdicts -> checks.run(
+                workspace -> new PartJudge(snapshot, segments, screen, new PartRules(threshold), checks, workspace)
+                        .overrule(verdicts, fragments, i -> i >= probes),
+                Collections.nCopies(verdicts.size(), new Verdict.Refused(Refusal.TOO_LARGE))));
     }
 }

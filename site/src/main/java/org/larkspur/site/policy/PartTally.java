@@ -36,6 +36,15 @@ final class PartTally implements Division.Tally {
     private boolean meetsCohort;
     private final BitSet partsWithRows = new BitSet();
 
+    /** Null until it has been {@linkplain #narrow narrowed}. */
+    private PairCounts pairs;
+
+    /** The only parts that can have rows to count, if that is known. */
+    private Optional<BitSet> possibleParts = Optional.empty();
+
+    /** Parts in which the summed column is 0 or missing in all the set's rows. Only their number can make those thin. */
+    private BitSet partsOfZeros = new BitSet();
+
     /** Held only while rows are added, and only if the site declares other segments than the sum's. */
     private CrossTable crossTable;
 
@@ -62,9 +71,84 @@ final class PartTally implements Division.Tally {
     }
 
     @Override
+    public long bytes(int partsHeld) {
+        long ofValues =
+                set.summed().isEmpty() ? 0 : (1L + rewrites.size()) * (128 + 2L * Long.BYTES * rules.threshold());
+        long ofLikeness =
+                set.earlier().isEmpty() ? 0 : 512 + 9L * set.earlier().recipes().size();
+        return partsHeld * (192 + ofValues + ofLikeness)
+                + Integer.BYTES * (long) division.withAllSegments().count();
+    }
+
+    @Override
+    public int openPairs() {
+        return summedGaps().isPresent()
+                ? likenesses.values().stream()
+                        .mapToInt(Likeness::stillAlike)
+                        .max()
+                        .orElse(0)
+                : pair().size() / 2;
+    }
+
+    @Override
+    public void narrow(PairCounts known) {
+        pairs = known;
+        likenesses.forEach(this::dropCopies);
+        List<ColumnSet> pair = pair();
+        if (pair.isEmpty() || !known.hasAll(pair.getFirst(), pair.getLast())) {
+            return;
+        }
+        ColumnSet rows = pair.getFirst();
+        ColumnSet other = pair.getLast();
+        int parts = (int) division.parts().count();
+        if (set.summed().isEmpty()) {
+            possibleParts = Optional.of(known.partsWhere(parts, part -> known.shared(part, rows, other) > 0));
+            return;
+        }
+        ColumnSet gaps = ColumnSet.gapsOf(other.column());
+        possibleParts = Optional.of(
+                known.partsWhere(parts, part -> known.shared(part, rows, rows) > known.shared(part, rows, gaps)));
+        if (rewrites.isEmpty()) {
+            partsOfZeros =
+                    known.partsWhere(parts, part -> known.shared(part, rows, other) == known.shared(part, rows, gaps));
+        }
+    }
+
+    /** The two sets whose shared rows it counts; or the one that it counts, and the rows in which a summed column is not zero. Else empty. */
+    private List<ColumnSet> pair() {
+        List<ColumnSet> sets = Stream.concat(set.nonZero().stream(), set.summed().stream())
+                .flatMap(recipe -> ColumnSet.of(recipe).stream())
+                .toList();
+        return set.zero().isEmpty()
+                        && summedGaps().isEmpty()
+                        && sets.size() == 2
+                        && set.recipes().count() == 2
+                ? sets
+                : List.of();
+    }
+
+    private Optional<ColumnSet> summedGaps() {
+        return set.summed().flatMap(ColumnSet::of).filter(ColumnSet::isGaps);
+    }
+
+    private void dropCopies(int part, Likeness likeness) {
+        summedGaps()
+                .filter(_ -> pairs != null)
+                .ifPresent(gaps -> likeness.drop(earlier -> ColumnSet.of(earlier)
+                        .filter(other -> other.isGaps() && pairs.areSameIn(part, gaps, other))
+                        .isPresent()));
+    }
+
+    private boolean hasFilled(BitSet possible) {
+        return possible.isEmpty()
+                || (meetsCohort && crossTable == null && possible.stream().allMatch(fullParts::get));
+    }
+
+    @Override
     public boolean endsAt(long row, int partsHeld) {
         boolean ends = row <= lowestRow
                 || thin.isPresent()
+                || possibleParts.filter(this::hasFilled).isPresent()
                 || (fullParts.cardinality() == partsHeld
                         && (crossTable == null || crossTable.isSettled(division.snapshot())));
         if (ends) {
@@ -99,16 +183,12 @@ final class PartTally implements Division.Tally {
             members.stream().forEach(row -> crossTable.add(combinationOf[row]));
         }
         double[] summed = set.summed().map(block::cellsOf).orElse(null);
+        if (!set.earlier().isEmpty()) {
+            compareWithEarlier(summed, block, members, partOf);
+        }
         for (int row = members.nextSetBit(0); row >= 0; row = members.nextSetBit(row + 1)) {
             if (fullParts.get(partOf[row])) {
                 continue;
-            }
-            boolean isUnlikeOthers = true;
-            if (!set.earlier().isEmpty()) {
-                Likeness likeness =
-                        likenesses.computeIfAbsent(partOf[row], _ -> new Likeness(set.earlier(), rules.threshold()));
-                likeness.add(summed[row], block, row);
-                isUnlikeOthers = likeness.differsFromAll();
             }
             if (summed == null || !Double.isNaN(summed[row])) {
                 PartRules.Count count =
@@ -119,9 +199,28 @@ final class PartTally implements Division.Tally {
                         count.addHiding(i, summed == null ? 0 : summed[row]);
                     }
                 }
-                fullParts.set(partOf[row], count.isFull() && isUnlikeOthers);
+                boolean isUnlikeOthers =
+                        set.earlier().isEmpty() || likenesses.get(partOf[row]).differsFromAll();
+                fullParts.set(
+                        partOf[row],
+                        (count.isFull() && isUnlikeOthers) || (partsOfZeros.get(partOf[row]) && !count.isThin()));
             }
         }
+    }
+
+    private void compareWithEarlier(double[] summed, BlockValues block, BitSet members, int[] partOf) {
+        Map<Integer, BitSet> byPart = new HashMap<>();
+        members.stream()
+                .filter(row -> !fullParts.get(partOf[row]))
+                .forEach(row ->
+                        byPart.computeIfAbsent(partOf[row], _ -> new BitSet()).set(row));
+        byPart.forEach((part, rows) -> likenesses
+                .computeIfAbsent(part, _ -> {
+                    Likeness likeness = new Likeness(set.earlier().recipes(), rules.threshold());
+                    dropCopies(part, likeness);
+                    return likeness;
+                })
+                .add(summed, block, rows));
     }
 
     @Override

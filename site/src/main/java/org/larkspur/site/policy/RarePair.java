@@ -25,6 +25,7 @@ import org.larkspur.site.store.Table;
 record RarePair(DatasetName dataset, Set<Integer> columns, Set<Integer> numerators, Map<Integer, List<Double>> tested)
         implements Rarity {
     private static final int ENOUGH_ROWS = 3;
+    private static final int BYTES_OF_AN_OVERLAP = 64;
 
     /** The rows in which one column passes a test. */
     private static final class Group {
@@ -56,14 +57,18 @@ record RarePair(DatasetName dataset, Set<Integer> columns, Set<Integer> numerato
         }
     }
 
-    @Override
-    public boolean isFoundIn(Table table) {
-        List<Overlap> open = overlapsIn(table);
+    boolean isFoundIn(Table table, Workspace workspace) {
+        try (Workspace.Held memory = workspace.hold(0)) {
+            return isFoundAmong(overlapsIn(table, memory), table, workspace);
+        }
+    }
+
+    private static boolean isFoundAmong(List<Overlap> open, Table table, Workspace workspace) {
         List<Integer> read = open.stream()
                 .flatMap(overlap -> overlap.groups.stream().map(group -> group.column))
                 .distinct()
                 .toList();
-        ColumnReader.readWhile(table, read, cells -> {
+        ColumnReader.readWhile(table, read, workspace, cells -> {
             Map<Group, BitSet> members = new IdentityHashMap<>();
             for (Overlap overlap : open) {
                 BitSet both = new BitSet();
@@ -82,7 +87,7 @@ record RarePair(DatasetName dataset, Set<Integer> columns, Set<Integer> numerato
                         && overlap.groups.stream().allMatch(group -> group.rows >= SitePolicy.LEAST_THRESHOLD));
     }
 
-    private List<Overlap> overlapsIn(Table table) {
+    private List<Overlap> overlapsIn(Table table, Workspace.Held memory) {
         List<Group> amounts = new ArrayList<>();
         List<Group> flags = new ArrayList<>();
         List<Group> levels = new ArrayList<>();
@@ -101,10 +106,12 @@ record RarePair(DatasetName dataset, Set<Integer> columns, Set<Integer> numerato
         List<Overlap> overlaps = new ArrayList<>();
         numerators.stream().flatMap(column -> nonZero(table, column)).forEach(ratio -> {
             amounts.add(ratio);
+            memory.add((long) BYTES_OF_AN_OVERLAP * levels.size());
             levels.forEach(level -> overlaps.add(new Overlap(ratio, level)));
         });
         List<Group> earlier = new ArrayList<>(flags);
         for (Group amount : amounts) {
+            memory.add((long) BYTES_OF_AN_OVERLAP * earlier.size());
             earlier.forEach(other -> overlaps.add(new Overlap(amount, other)));
             earlier.add(amount);
         }

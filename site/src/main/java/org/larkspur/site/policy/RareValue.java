@@ -19,10 +19,9 @@ record RareValue(DatasetName dataset, int column, boolean hiddenByOthers) implem
     /** More than there are lawful functions of one column. */
     private static final int MOST_VALUES = 12;
 
-    @Override
-    public boolean isFoundIn(Table table) {
+    boolean isFoundIn(Table table, Workspace workspace) {
         Map<Double, Long> rowsOf = new HashMap<>();
-        ColumnReader.readWhile(table, List.of(column), cells -> {
+        ColumnReader.readWhile(table, List.of(column), workspace, cells -> {
             for (double cell : cells.get(column)) {
                 rowsOf.merge(cell + 0.0, 1L, Long::sum);
             }

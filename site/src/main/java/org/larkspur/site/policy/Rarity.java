@@ -2,7 +2,6 @@ package org.larkspur.site.policy;
 
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.site.store.Table;
 
 /**
  * A handful of stored rows that a job's arguments could single out. A {@link Probe} cannot look for them, since the gate
@@ -10,9 +9,6 @@ import org.larkspur.site.store.Table;
  */
 public sealed interface Rarity permits RareValue, RarePair {
     DatasetName dataset();
-
-    /** It may read the whole table. */
-    boolean isFoundIn(Table table);
 
     Refusal refusal();
 }

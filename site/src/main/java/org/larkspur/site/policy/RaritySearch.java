@@ -1,40 +1,41 @@
 package org.larkspur.site.policy;
 
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
-/** Looks for rarities beside a job's first step, and remembers what it found for as long as the table is held. */
+/** Looks for rarities beside a job's first step, and remembers what it found. */
 public final class RaritySearch {
-    private static final int MOST_FINDINGS_OF_A_TABLE = 512;
+    private static final Findings.Kind<Boolean> IS_FOUND = Findings.Kind.small("rarity");
 
-    private final Map<Table, Map<Rarity, Boolean>> findings = Collections.synchronizedMap(new WeakHashMap<>());
+    private final PolicyChecks checks;
+
+    public RaritySearch(PolicyChecks checks) {
+        this.checks = checks;
+    }
 
     /** The snapshot must stay pinned until this completes. */
     public CompletableFuture<Optional<Refusal>> objectionTo(List<Rarity> rarities, Snapshot snapshot) {
         if (rarities.isEmpty()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return CompletableFuture.supplyAsync(
-                () -> rarities.stream()
-                        .filter(rarity -> isFound(rarity, snapshot.tables().get(rarity.dataset())))
+        return checks.run(
+                workspace -> rarities.stream()
+                        .filter(rarity -> isFound(rarity, snapshot.tables().get(rarity.dataset()), workspace))
                         .map(Rarity::refusal)
                         .findFirst(),
-                Thread.ofPlatform().name("rarities").daemon()::start);
+                Optional.of(Refusal.TOO_LARGE));
     }
 
-    private boolean isFound(Rarity rarity, Table table) {
-        Map<Rarity, Boolean> known = findings.computeIfAbsent(table, _ -> new ConcurrentHashMap<>());
-        if (known.size() > MOST_FINDINGS_OF_A_TABLE) {
-            known.clear();
-        }
-        return known.computeIfAbsent(rarity, _ -> rarity.isFoundIn(table));
+    private boolean isFound(Rarity rarity, Table table, Workspace workspace) {
+        Lineage name = Lineage.of("rarity").add(rarity.toString()).build();
+        return checks.findingsOn(table, workspace).read(IS_FOUND.about(name, 0), () -> switch (rarity) {
+            case RareValue value -> value.isFoundIn(table, workspace);
+            case RarePair pair -> pair.isFoundIn(table, workspace);
+        });
     }
 }

@@ -14,11 +14,12 @@ import org.larkspur.site.store.RowHistory;
 import org.larkspur.site.store.Table;
 
 /** Judges some splits of one variable in each part of a division, and in each part's new rows. */
-final class SplitTally {
+final class SplitTally implements AutoCloseable {
     private final Division division;
     private final List<RowHistory> rewrites;
     private final int threshold;
     private final Distribution none;
+    private final Workspace.Held memory;
     private final Map<Integer, Part> parts = new TreeMap<>();
     /** Each segment with all its folds, and all the rows, since a coarser job may pool other levels. */
     private final List<Part> unions = new ArrayList<>();
@@ -77,7 +78,7 @@ final class SplitTally {
     }
 
     /** Reads the table from its end, until each of so many parts has settled every split. */
-    SplitTally(List<Split> splits, Division division, int threshold, int partsHeld) {
+    SplitTally(List<Split> splits, Division division, int threshold, int partsHeld, Workspace workspace) {
         RowExpr variable = splits.getFirst().variable();
         this.division = division;
         this.rewrites = division.rewrites();
@@ -85,11 +86,14 @@ final class SplitTally {
         this.none = new Distribution(
                 splits.stream().flatMapToDouble(Split::bounds),
                 StoredColumn.of(variable).stream().allMatch(column -> column.gapsIn(division.snapshot()) > 0));
+        // The unions have at most as many distributions again.
+        memory =
+                workspace.hold(2L * (partsHeld + 1) * (division.batches().size() + 1 + rewrites.size()) * none.bytes());
         List<RowExpr> recipes = new ArrayList<>(division.parts().recipes());
         recipes.add(variable);
         int blocks = (int) Math.ceilDiv(division.end(), Table.BLOCK_ROWS);
         boolean isSettled = false;
-        try (ColumnReader reader = new ColumnReader()) {
+        try (ColumnReader reader = new ColumnReader(workspace)) {
             for (int read = 1; read <= blocks && !isSettled; read++) {
                 BlockValues block = reader.values(recipes, division.snapshot(), division.table(), blocks - read);
                 add(
@@ -109,6 +113,11 @@ final class SplitTally {
         return Stream.concat(parts.values().stream(), unions.stream())
                 .flatMap(part -> part.objectionTo(split).stream())
                 .findFirst();
+    }
+
+    @Override
+    public void close() {
+        memory.close();
     }
 
     private void add(double[] values, int[] partOf, long firstRow) {

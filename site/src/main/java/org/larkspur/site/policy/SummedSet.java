@@ -1,6 +1,5 @@
 package org.larkspur.site.policy;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -17,18 +16,22 @@ import org.larkspur.gate.PartRules;
  * @param earlier nor may it equal one of these in all but a few
  */
 record SummedSet(
-        Set<RowExpr> nonZero, Set<RowExpr> zero, Optional<RowExpr> summed, PartRules.Term term, List<RowExpr> earlier) {
+        Set<RowExpr> nonZero,
+        Set<RowExpr> zero,
+        Optional<RowExpr> summed,
+        PartRules.Term term,
+        ColumnOrder.Earlier earlier) {
     static final SummedSet ALL = where(Set.of());
 
     static SummedSet where(Set<RowExpr> nonZero) {
-        return new SummedSet(nonZero, Set.of(), Optional.empty(), PartRules.Term.ONE, List.of());
+        return new SummedSet(nonZero, Set.of(), Optional.empty(), PartRules.Term.ONE, ColumnOrder.Earlier.NONE);
     }
 
     static SummedSet outside(Set<RowExpr> zero) {
-        return new SummedSet(Set.of(), zero, Optional.empty(), PartRules.Term.ONE, List.of());
+        return new SummedSet(Set.of(), zero, Optional.empty(), PartRules.Term.ONE, ColumnOrder.Earlier.NONE);
     }
 
-    SummedSet summing(RowExpr column, PartRules.Term kind, List<RowExpr> unlike) {
+    SummedSet summing(RowExpr column, PartRules.Term kind, ColumnOrder.Earlier unlike) {
         return new SummedSet(nonZero, zero, Optional.of(column), kind, unlike);
     }
 
@@ -45,7 +48,6 @@ record SummedSet(
                 .add(term.name());
         Stream.of(nonZero.stream(), zero.stream(), summed.stream())
                 .forEach(some -> some.map(RowExpr::lineage).sorted().forEach(name::add));
-        earlier.forEach(column -> name.add(column.lineage()));
-        return name.build();
+        return name.add(earlier.name()).build();
     }
 }

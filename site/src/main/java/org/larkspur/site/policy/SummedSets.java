@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,8 +47,6 @@ final class SummedSets {
     /** Nothing for a constant. */
     private final Map<RecipeColumn, Optional<Set<RowExpr>>> factors = new HashMap<>();
 
-    private final Set<SummedSet> sets = new LinkedHashSet<>();
-
     /**
      * @param fragment without kept values or perturbed steps
      * @param filters those of its cohort that may divide a part
@@ -60,15 +60,21 @@ final class SummedSets {
         this.joints = Exemptions.jointsIn(this.fragment.operands());
     }
 
-    /** @param released what the gate has cleared, in which some cells of a table may be withheld */
-    Set<SummedSet> behind(Partial released) {
+    /**
+     * Gives each set at least once. There are several for each cell of a table, so they are not collected.
+     *
+     * @param released what the gate has cleared, in which some cells of a table may be withheld
+     * @param onlyBins it may then leave out any set but those that sum a stored column on one side of a test, or in what tests leave over
+     */
+    void forEachBehind(Partial released, boolean onlyBins, Workspace workspace, Consumer<SummedSet> action) {
         List<RowExpr> operands = fragment.operands();
         List<RecipeColumn> left = columnsOf(operands.getFirst());
         List<RecipeColumn> right = columnsOf(RowExpr.ONE);
         List<RecipeColumn> common = new ArrayList<>(filters);
         if (GateProbe.is(fragment)) {
             // It sends no count, and so tells nothing of the rows that it leaves out.
-            return new HashSet<>(Set.of(SummedSet.where(union(productOf(left, 0), productOf(common, 0)))));
+            action.accept(SummedSet.where(union(productOf(left, 0), productOf(common, 0))));
+            return;
         }
         List<RecipeColumn> others = new ArrayList<>();
         switch (fragment) {
@@ -89,10 +95,16 @@ final class SummedSets {
             }
         }
         Stream.of(left, right, common).forEach(others::addAll);
-        addEachAlone(others);
-        addProducts(left, right, productOf(common, 0));
-        addLeftOver();
-        return sets;
+        try (LeftOvers leftOvers = new LeftOvers(workspace)) {
+            Consumer<SummedSet> sets = action.andThen(leftOvers::add);
+            addEachAlone(others, sets);
+            if (onlyBins) {
+                addProductsWithTests(distinctFactorsOf(left), distinctFactorsOf(right), productOf(common, 0), sets);
+            } else {
+                addProducts(distinctFactorsOf(left), distinctFactorsOf(right), productOf(common, 0), sets);
+            }
+            leftOvers.forEach(action);
+        }
     }
 
     /** The tests for gaps among these, each of which must not nearly repeat the gaps of an earlier column. */
@@ -118,43 +130,72 @@ final class SummedSets {
                 .toList();
     }
 
-    /** The bin that a one-hot encoding leaves out follows from the others, and so does each sum over it. */
-    private void addLeftOver() {
-        record Bins(Set<StoredColumn> tested, Optional<RowExpr> summed, PartRules.Term term, List<RowExpr> earlier) {}
-        Map<RowExpr, Set<StoredColumn>> read = new HashMap<>();
-        Map<Bins, Set<RowExpr>> tests = new HashMap<>();
-        for (SummedSet set : sets) {
-            for (RowExpr test : set.zero()) {
-                Set<StoredColumn> tested =
-                        read.computeIfAbsent(test, _ -> RecipeColumn.of(test, 0).storedBeneath());
-                tests.computeIfAbsent(new Bins(tested, set.summed(), set.term(), set.earlier()), _ -> new HashSet<>())
-                        .add(test);
-            }
-        }
-        tests.forEach((bins, own) -> sets.add(new SummedSet(Set.of(), own, bins.summed, bins.term, bins.earlier)));
-    }
-
-    private void addEachAlone(List<RecipeColumn> roots) {
+    private void addEachAlone(List<RecipeColumn> roots, Consumer<SummedSet> sets) {
         for (RecipeColumn column : RecipeColumn.beneath(roots, column -> isTest(column) || isFilled(column))) {
             if (isTest(column)) {
                 Set<RowExpr> test = Set.of(column.recipe());
-                sets.addAll(List.of(SummedSet.where(test), SummedSet.outside(test)));
+                List.of(SummedSet.where(test), SummedSet.outside(test)).forEach(sets);
             } else if (isStored(column)) {
-                addProduct(Set.of(column.recipe()));
+                addProduct(Set.of(column.recipe()), sets);
             } else if (isFilled(column)) {
-                factorsOf(column, 0).ifPresent(this::addProduct);
+                factorsOf(column, 0).ifPresent(product -> addProduct(product, sets));
             }
         }
     }
 
-    private void addProducts(List<RecipeColumn> left, List<RecipeColumn> right, Set<RowExpr> common) {
-        List<Set<RowExpr>> across = distinctFactorsOf(right);
+    private void addProducts(
+            List<Set<RowExpr>> down, List<Set<RowExpr>> across, Set<RowExpr> common, Consumer<SummedSet> sets) {
         List<Set<RowExpr>> selecting = across.stream().filter(this::selects).toList();
-        across.forEach(other -> addProduct(union(other, common)));
-        for (Set<RowExpr> one : distinctFactorsOf(left)) {
+        Set<Set<RowExpr>> onBothSides = new HashSet<>(across);
+        Set<Set<RowExpr>> done = new HashSet<>();
+        across.forEach(other -> addProduct(union(other, common), sets));
+        for (Set<RowExpr> one : down) {
             Set<RowExpr> own = union(one, common);
-            addProduct(own);
-            (selects(one) ? across : selecting).forEach(other -> addProduct(union(own, other)));
+            addProduct(own, sets);
+            (selects(one) ? across : selecting)
+                    .stream()
+                            .filter(other -> !(done.contains(other) && onBothSides.contains(one)))
+                            .forEach(other -> addProduct(union(own, other), sets));
+            done.add(one);
+        }
+    }
+
+    /**
+     * A cell sums a column by one test only if nothing else in it may be zero. Unless either side alone does so already, the test is
+     * all that selects on one side. So for each test, one such side is multiplied with the other sides, and no other cell is needed.
+     */
+    private void addProductsWithTests(
+            List<Set<RowExpr>> down, List<Set<RowExpr>> across, Set<RowExpr> common, Consumer<SummedSet> sets) {
+        // A stored flag matters too if tests of its column leave rows over with it.
+        Set<Set<StoredColumn>> tested = Stream.of(down, across, List.of(common))
+                .flatMap(List::stream)
+                .flatMap(Set::stream)
+                .filter(factor -> StoredColumn.of(factor).isEmpty())
+                .distinct()
+                .map(test -> RecipeColumn.of(test, 0).storedBeneath())
+                .collect(Collectors.toSet());
+        Function<List<Set<RowExpr>>, Set<Set<RowExpr>>> firstOfEachTest = sides -> {
+            Set<RowExpr> seen = new HashSet<>();
+            Set<Set<RowExpr>> first = new LinkedHashSet<>();
+            for (Set<RowExpr> side : sides) {
+                List<RowExpr> selecting = List.copyOf(selectingAmong(union(side, common)));
+                if (selecting.size() == 1
+                        && !common.contains(selecting.getFirst())
+                        && tested.contains(
+                                RecipeColumn.of(selecting.getFirst(), 0).storedBeneath())
+                        && seen.add(selecting.getFirst())) {
+                    first.add(side);
+                }
+            }
+            return first;
+        };
+        Set<Set<RowExpr>> testsDown = firstOfEachTest.apply(down);
+        Set<Set<RowExpr>> testsAcross = firstOfEachTest.apply(across);
+        across.forEach(other -> addProduct(union(other, common), sets));
+        for (Set<RowExpr> one : down) {
+            Set<RowExpr> own = union(one, common);
+            addProduct(own, sets);
+            (testsDown.contains(one) ? across : testsAcross).forEach(other -> addProduct(union(own, other), sets));
         }
     }
 
@@ -165,9 +206,9 @@ final class SummedSets {
                 .toList();
     }
 
-    private void addProduct(Set<RowExpr> product) {
-        Set<RowExpr> selecting = product.stream().filter(this::mayBeZero).collect(Collectors.toSet());
-        sets.add(SummedSet.where(selecting));
+    private void addProduct(Set<RowExpr> product, Consumer<SummedSet> sets) {
+        Set<RowExpr> selecting = selectingAmong(product);
+        sets.accept(SummedSet.where(selecting));
         for (RowExpr factor : product) {
             Set<RowExpr> others = new HashSet<>(selecting);
             others.remove(factor);
@@ -175,17 +216,17 @@ final class SummedSets {
                     .filter(column ->
                             others.isEmpty() || columns.isAmount(column) || isCodeInOthersBin(column, others));
             if (stored.isPresent()) {
-                List<RowExpr> earlier = columns.amountsBefore(stored.get());
+                ColumnOrder.Earlier earlier = columns.amountsBefore(stored.get());
                 PartRules.Term term = others.isEmpty() || columns.isAmount(stored.get())
                         ? PartRules.Term.COLUMN
                         : PartRules.Term.CODE;
-                sets.add(SummedSet.where(others).summing(factor, term, earlier));
+                sets.accept(SummedSet.where(others).summing(factor, term, earlier));
                 // Only beside a 0/1 factor does the sum over the other rows follow by subtraction.
                 if (others.size() == 1
                         && others.stream()
                                 .flatMap(other -> StoredColumn.of(other).stream())
                                 .allMatch(other -> other.isFlagIn(snapshot))) {
-                    sets.add(SummedSet.outside(others).summing(factor, term, earlier));
+                    sets.accept(SummedSet.outside(others).summing(factor, term, earlier));
                 }
             }
         }
@@ -197,6 +238,10 @@ final class SummedSets {
                 && tests.stream()
                         .anyMatch(test ->
                                 !RecipeColumn.of(test, 0).storedBeneath().equals(Set.of(column)));
+    }
+
+    private Set<RowExpr> selectingAmong(Set<RowExpr> product) {
+        return product.stream().filter(this::mayBeZero).collect(Collectors.toSet());
     }
 
     private boolean selects(Set<RowExpr> product) {

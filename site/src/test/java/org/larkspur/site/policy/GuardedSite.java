@@ -39,7 +39,7 @@ final class GuardedSite implements AutoCloseable {
     private final PolicyFile policy;
     private final SiteStore store;
     private final Evaluator evaluator;
-    private final PartRule rule = new PartRule();
+    private final PartRule rule;
     private final JobScript script = JobScript.knownBy(Optional.empty());
 
     /** @param segments the policy's, for the one dataset */
@@ -67,6 +67,7 @@ final class GuardedSite implements AutoCloseable {
                         () -> true),
                 export(rows));
         this.evaluator = new Evaluator(2, 1 << 26, root.resolve("spill"));
+        this.rule = new PartRule(new PolicyChecks(evaluator.workMemory()));
     }
 
     RowExpr column(String name) {

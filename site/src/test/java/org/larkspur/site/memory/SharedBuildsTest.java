@@ -1,4 +1,4 @@
-package org.larkspur.site.moments;
+package org.larkspur.site.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.larkspur.site.memory.Quota;
 
 class SharedBuildsTest {
     private final SharedBuilds<String, String> builds = new SharedBuilds<>(Quota.of(100), String::length);

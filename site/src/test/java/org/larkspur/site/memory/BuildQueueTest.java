@@ -1,4 +1,4 @@
-package org.larkspur.site.moments;
+package org.larkspur.site.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,7 +9,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.id.AnalystId;
-import org.larkspur.site.memory.Quota;
 
 class BuildQueueTest {
     private final BuildQueue queue = new BuildQueue(Quota.of(10));

@@ -1,4 +1,4 @@
-package org.larkspur.site.moments;
+package org.larkspur.site.memory;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -15,10 +15,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
-import org.larkspur.site.memory.Quota;
 
 /** A cache in which the first to ask for a missing value builds it, and all who ask meanwhile wait for that build. */
-final class SharedBuilds<K, V> {
+public final class SharedBuilds<K, V> {
     private record Build<V>(CompletableFuture<V> value, Queue<BooleanSupplier> askers) {
         int wanted() {
             return (int) askers.stream()
@@ -33,12 +32,12 @@ final class SharedBuilds<K, V> {
     private final Cache<K, V> built;
     private final Map<K, Build<V>> underWay = new ConcurrentHashMap<>();
 
-    SharedBuilds(Quota budget, ToIntFunction<V> bytes) {
+    public SharedBuilds(Quota budget, ToIntFunction<V> bytes) {
         this(budget, budget.limit(), bytes, () -> false);
     }
 
     /** @param yielding drops something less useful that has the same budget, and says whether there was any */
-    SharedBuilds(Quota budget, long mostBytes, ToIntFunction<V> bytes, BooleanSupplier yielding) {
+    public SharedBuilds(Quota budget, long mostBytes, ToIntFunction<V> bytes, BooleanSupplier yielding) {
         this.yielding = yielding;
         this.budget = budget;
         this.bytes = bytes;
@@ -50,11 +49,11 @@ final class SharedBuilds<K, V> {
                 .build();
     }
 
-    Optional<V> ready(K key) {
+    public Optional<V> ready(K key) {
         return Optional.ofNullable(built.getIfPresent(key));
     }
 
-    void forget(K key) {
+    public void forget(K key) {
         built.invalidate(key);
     }
 
@@ -64,7 +63,7 @@ final class SharedBuilds<K, V> {
      *
      * @param builder can ask at any time how many of those who wait have not been cancelled
      */
-    V get(K key, BooleanSupplier cancelled, Function<IntSupplier, V> builder) {
+    public V get(K key, BooleanSupplier cancelled, Function<IntSupplier, V> builder) {
         while (true) {
             Build<V> mine = new Build<>(new CompletableFuture<>(), new ConcurrentLinkedQueue<>(List.of(cancelled)));
             Build<V> other = underWay.putIfAbsent(key, mine);
@@ -83,7 +82,7 @@ final class SharedBuilds<K, V> {
     }
 
     /** The least wanted values make room. If other work holds it all, the value only goes to those who wait now. */
-    synchronized void keep(K key, V value) {
+    public synchronized void keep(K key, V value) {
         int size = bytes.applyAsInt(value);
         while (!budget.tryTake(size)) {
             if (!yielding.getAsBoolean() && !dropsColdest()) {
@@ -93,7 +92,7 @@ final class SharedBuilds<K, V> {
         built.put(key, value);
     }
 
-    boolean dropsColdest() {
+    public boolean dropsColdest() {
         Set<K> coldest = built.policy().eviction().orElseThrow().coldest(1).keySet();
         built.invalidateAll(coldest);
         return !coldest.isEmpty();

@@ -1,4 +1,4 @@
-package org.larkspur.site.moments;
+package org.larkspur.site.memory;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,13 +9,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.larkspur.algebra.id.AnalystId;
-import org.larkspur.site.memory.Quota;
 
 /**
  * Keeps the memory of the builds under way within a budget. The others wait in rounds, one build of each analyst
  * to a round, and each job that waits for a build moves it a round forward. Their steps have paid for them, which limits how many can wait.
  */
-final class BuildQueue {
+public final class BuildQueue {
 
     private record Ticket(AnalystId analyst, long round, long bytes, IntSupplier jobs, CompletableFuture<Void> turn) {
         long place() {
@@ -27,7 +26,7 @@ final class BuildQueue {
     private final List<Ticket> waiting = new ArrayList<>();
     private long round;
 
-    BuildQueue(Quota budget) {
+    public BuildQueue(Quota budget) {
         this.budget = budget;
     }
 
@@ -36,7 +35,7 @@ final class BuildQueue {
      *
      * @throws CancellationException if no job waits for it by then
      */
-    <V> V run(AnalystId analyst, long bytes, IntSupplier jobs, Supplier<V> build) {
+    public <V> V run(AnalystId analyst, long bytes, IntSupplier jobs, Supplier<V> build) {
         Ticket ticket = enter(analyst, bytes, jobs);
         ticket.turn().join();
         try {
