@@ -282,7 +282,7 @@ final class Attempts {
         if (known.isPresent()) {
             return new Granted<>(lease, new Running(permit, known.get()));
         }
-        Admission.Need need = request.needOn(lease.snapshot());
+        Admission.Need need = request.needOn(lease.snapshot(), permit.threshold());
         return !suspects.mustWait(attempt.job()) && admission.tryEnter(attempt, need, clock.nanos())
                 ? new Granted<>(lease, new Running(permit, evaluate(attempt, lease, question, request, need)))
                 : new Busy<>();

@@ -1,8 +1,10 @@
 package org.larkspur.site.gateway;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
@@ -14,6 +16,7 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.site.executor.PlanMemory;
 import org.larkspur.site.memory.Admission;
 import org.larkspur.site.memory.WorkMemory;
+import org.larkspur.site.moments.MomentService;
 import org.larkspur.site.policy.Probe;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
@@ -24,6 +27,7 @@ import org.larkspur.site.store.Table;
  * @param lineages one for each fragment
  * @param bytes the heap that it takes until its verdicts are there, apart from its consumers and builds
  * @param planBytes the part of that which is for its plans
+ * @param tables the part that is for large tables of moments which other steps may hold too, by their fragments
  * @param keptColumns of all the values that it keeps
  * @param recalls whether it goes on from kept values
  */
@@ -34,6 +38,7 @@ record DecodedWork(
         long resultCells,
         long bytes,
         long planBytes,
+        Map<Lineage, Long> tables,
         long keptColumns,
         boolean recalls) {
     private static final int BYTES_OF_A_STEP = 32 << 10;
@@ -46,11 +51,15 @@ record DecodedWork(
     /** The cell in the verdict, and the size of its terms. */
     private static final int BYTES_OF_A_CELL = 16;
 
+    /** A smaller table is charged like any other cells. */
+    private static final int FEWEST_CELLS_SHARED = 1 << 12;
+
     static DecodedWork of(Work work, int wireBytes) {
         List<Lineage> lineages = new ArrayList<>();
         Set<DatasetName> datasets = new HashSet<>();
         long cells = 0;
         long ownCells = 0;
+        Map<Lineage, Long> tables = new HashMap<>();
         List<RowExpr> roots = new ArrayList<>();
         for (Fragment fragment : work.fragments()) {
             lineages.add(fragment.lineage());
@@ -59,7 +68,13 @@ record DecodedWork(
             fragment.cohort().filters().forEach(filter -> datasets.addAll(filter.datasets()));
             long size = (long) fragment.resultRows() * fragment.resultCols();
             cells += size;
-            ownCells += fragment instanceof Fragment.Moments ? 0 : size;
+            if (size >= FEWEST_CELLS_SHARED
+                    && fragment instanceof Fragment.Moments moments
+                    && MomentService.isShared(moments)) {
+                tables.put(lineages.getLast(), Double.BYTES * size);
+            } else {
+                ownCells += size;
+            }
             roots.addAll(fragment.roots());
         }
         List<RowExpr> nodes = RowExpr.inputsFirst(roots);
@@ -67,6 +82,7 @@ record DecodedWork(
                 + (long) COPIES_OF_THE_WIRE * wireBytes
                 + (long) BYTES_OF_A_NODE * nodes.size()
                 + BYTES_OF_A_CELL * ownCells
+                + tables.values().stream().mapToLong(own -> own).sum()
                 + work.checks().stream().mapToLong(DecodedWork::bytesOf).sum();
         long keptColumns = 0;
         boolean recalls = false;
@@ -75,7 +91,7 @@ record DecodedWork(
             recalls |= node.op() instanceof RowOp.Recall;
         }
         long plans = bytes > WorkMemory.LARGEST_STEP ? 0 : PlanMemory.roomFor(work, WorkMemory.LARGEST_STEP - bytes);
-        return new DecodedWork(work, lineages, datasets, cells, bytes + plans, plans, keptColumns, recalls);
+        return new DecodedWork(work, lineages, datasets, cells, bytes + plans, plans, tables, keptColumns, recalls);
     }
 
     /** The same work, charged also for what the site asks itself beside it. */
@@ -91,6 +107,7 @@ record DecodedWork(
                 resultCells,
                 Math.min(bytes + own.bytes, WorkMemory.LARGEST_STEP),
                 planBytes + own.planBytes,
+                tables,
                 keptColumns,
                 recalls);
     }
@@ -105,13 +122,22 @@ record DecodedWork(
     }
 
     /** A carried value and its successor are both held during a step. A filter may leave them far fewer rows. */
-    Admission.Need needOn(Snapshot snapshot) {
+    Admission.Need needOn(Snapshot snapshot, int threshold) {
         long columns = keptColumns + Math.max(keptColumns, work.retained().size());
         long rows = 0;
         for (Fragment fragment : work.fragments()) {
             Table base = snapshot.tables().get(fragment.cohort().base());
             rows = Math.max(rows, base == null ? 0 : base.rows());
         }
-        return new Admission.Need(bytes, columns * rows * Double.BYTES, recalls);
+        Map<Lineage, Long> held = new HashMap<>();
+        tables.forEach((fragment, own) -> held.put(
+                Lineage.of("table")
+                        .add(fragment)
+                        .add(snapshot.version().toString())
+                        .add(threshold)
+                        .build(),
+                own));
+        long ofTables = held.values().stream().mapToLong(own -> own).sum();
+        return new Admission.Need(bytes - ofTables, columns * rows * Double.BYTES, recalls, held);
     }
 }

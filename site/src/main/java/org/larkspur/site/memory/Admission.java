@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.id.AttemptId;
 
 /**
@@ -26,13 +27,18 @@ public final class Admission {
      * @param workBytes of the heap, until its verdicts are there
      * @param valueBytes for all that its attempt keeps meanwhile, in memory or spilled
      * @param recalls whether it goes on from values that earlier steps kept
+     * @param tables the bytes of each table of moments among its verdicts. Steps that ask for the same table hold one copy, which is
+     *     paid for from when the first of them enters until the last has finished
      */
-    public record Need(long workBytes, long valueBytes, boolean recalls) {}
+    public record Need(long workBytes, long valueBytes, boolean recalls, Map<Lineage, Long> tables) {}
+
+    private record HeldTable(Waitlist payer, int steps) {}
 
     private final Waitlist smallSteps;
     private final Waitlist largeSteps;
     private final MemoryReservations reservations;
     private final Map<AttemptId, Integer> stepsUnderWay = new HashMap<>();
+    private final Map<Lineage, HeldTable> tables = new HashMap<>();
     private final Map<AttemptId, Long> activeAt = new HashMap<>();
     private final Map<AttemptId, Long> turnedAwayAt = new HashMap<>();
 
@@ -48,16 +54,26 @@ public final class Admission {
         if (need.valueBytes() == 0) {
             reservations.leave(attempt);
         }
-        Waitlist line = lineFor(need);
+        long bytes = need.workBytes()
+                + need.tables().entrySet().stream()
+                        .filter(table -> !tables.containsKey(table.getKey()))
+                        .mapToLong(Map.Entry::getValue)
+                        .sum();
+        Waitlist line = lineFor(bytes);
         if (turnedAwayAt.remove(attempt) != null) {
             (line == smallSteps ? largeSteps : smallSteps).leave(attempt);
         }
         boolean enters =
                 (need.valueBytes() == 0 || reservations.tryTake(attempt, need.valueBytes(), need.recalls(), nanos))
-                        && line.tryTake(attempt, need.workBytes());
+                        && line.tryTake(attempt, bytes);
         activeAt.put(attempt, nanos);
         if (enters) {
             stepsUnderWay.merge(attempt, 1, Integer::sum);
+            line.handOver(need.workBytes(), lineFor(need.workBytes()));
+            need.tables()
+                    .keySet()
+                    .forEach(name -> tables.merge(
+                            name, new HeldTable(line, 1), (held, _) -> new HeldTable(held.payer, held.steps + 1)));
         } else {
             turnedAwayAt.put(attempt, nanos);
         }
@@ -73,7 +89,15 @@ public final class Admission {
     /** The step has its verdicts. Its attempt keeps its reservation, unless it stays idle. */
     public synchronized void finish(AttemptId attempt, Need need) {
         stepsUnderWay.computeIfPresent(attempt, (_, steps) -> steps == 1 ? null : steps - 1);
-        lineFor(need).giveBack(need.workBytes());
+        lineFor(need.workBytes()).giveBack(need.workBytes());
+        need.tables().forEach((name, bytes) -> {
+            HeldTable held = tables.remove(name);
+            if (held.steps > 1) {
+                tables.put(name, new HeldTable(held.payer, held.steps - 1));
+            } else {
+                held.payer.giveBack(bytes);
+            }
+        });
     }
 
     /** The attempt's values are gone, and it waits for nothing. */
@@ -96,7 +120,7 @@ public final class Admission {
         largeSteps.putAside();
     }
 
-    private Waitlist lineFor(Need need) {
-        return need.workBytes() <= LARGEST_SMALL_STEP ? smallSteps : largeSteps;
+    private Waitlist lineFor(long bytes) {
+        return bytes <= LARGEST_SMALL_STEP ? smallSteps : largeSteps;
     }
 }

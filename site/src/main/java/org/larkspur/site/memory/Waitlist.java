@@ -11,12 +11,8 @@ import org.larkspur.algebra.id.AttemptId;
  */
 final class Waitlist {
     private static final class Place {
-        final long wanted;
+        long wanted;
         long putAside;
-
-        Place(long wanted) {
-            this.wanted = wanted;
-        }
     }
 
     private final Quota quota;
@@ -31,10 +27,11 @@ final class Waitlist {
         if (places.isEmpty() && quota.tryTake(bytes)) {
             return true;
         }
-        if (places.containsKey(attempt) && places.get(attempt).wanted != bytes) {
-            leave(attempt);
-        }
-        Place place = places.computeIfAbsent(attempt, _ -> new Place(bytes));
+        Place place = places.computeIfAbsent(attempt, _ -> new Place());
+        // What a step needs changes as others come to hold its tables, or let go of them.
+        place.wanted = bytes;
+        quota.giveBack(Math.max(0, place.putAside - bytes));
+        place.putAside = Math.min(place.putAside, bytes);
         putAside();
         return place.putAside == bytes && places.remove(attempt, place);
     }
@@ -49,6 +46,14 @@ final class Waitlist {
     synchronized void giveBack(long bytes) {
         quota.giveBack(bytes);
         putAside();
+    }
+
+    /** Of the bytes that were taken here, these will be given back there. */
+    void handOver(long bytes, Waitlist other) {
+        if (!equals(other)) {
+            other.quota.take(bytes);
+            quota.giveBack(bytes);
+        }
     }
 
     synchronized void leave(AttemptId attempt) {

@@ -1,5 +1,7 @@
 package org.larkspur.site.moments;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -73,6 +75,10 @@ public final class MomentService {
     private final SharedBuilds<Key, TableEvidence> evidence;
     private final SharedBuilds<Key, AuditSample> auditSamples;
 
+    /** The releases that steps still hold. They have paid for one copy, even if the cache drops the table and it is built again. */
+    private final Cache<Key, Verdict> held =
+            Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+
     public MomentService(Scan scan, PlainAggregates plain, WorkMemory memory) {
         this.scan = scan;
         this.plain = plain;
@@ -92,11 +98,17 @@ public final class MomentService {
         }
         Optional<KeptTable> ready = tables.ready(key);
         if (ready.isPresent()) {
-            return CompletableFuture.completedFuture(ready.get().verdict());
+            return CompletableFuture.completedFuture(oneCopyOf(key, ready.get()));
         }
         return fits(moments)
-                ? CompletableFuture.supplyAsync(() -> table(request, moments).verdict(), WAITERS)
+                ? CompletableFuture.supplyAsync(() -> oneCopyOf(key, table(request, moments)), WAITERS)
                 : CompletableFuture.completedFuture(new Verdict.Refused(Refusal.TOO_LARGE));
+    }
+
+    private Verdict oneCopyOf(Key key, KeptTable table) {
+        return key.owner().isEmpty() && table.whole().isPresent()
+                ? held.get(key, _ -> table.verdict())
+                : table.verdict();
     }
 
     /** From the kept table where that is accurate and the gate can tell without a pass; otherwise in a pass. */
@@ -290,12 +302,16 @@ public final class MomentService {
     }
 
     private static Key keyOf(Request request, Fragment.Moments moments) {
-        boolean own = uses(moments, RowOp.Keep.class) || uses(moments, RowOp.Recall.class);
         return new Key(
                 request.snapshot().version(),
                 moments.lineage(),
                 request.rules(),
-                own ? Optional.of(request.attempt()) : Optional.empty());
+                isShared(moments) ? Optional.empty() : Optional.of(request.attempt()));
+    }
+
+    /** Whether all the attempts that ask for this table get one copy of it. */
+    public static boolean isShared(Fragment.Moments moments) {
+        return !uses(moments, RowOp.Keep.class) && !uses(moments, RowOp.Recall.class);
     }
 
     private static boolean uses(Fragment fragment, Class<? extends RowOp> op) {

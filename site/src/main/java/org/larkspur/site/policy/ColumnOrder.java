@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.larkspur.algebra.Lineage;
-import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.store.Snapshot;
 
 /** The order in which some borrowers' columns give way to each other: of two that nearly coincide, the earlier may be summed. */

@@ -35,6 +35,7 @@ final class PartCounts {
 
     private static final Kind<Census> CENSUS = Kind.small("census");
     private static final Kind<Optional<PartTally.Thin>> THIN = Kind.small("thin");
+    private static final Kind<Boolean> PASSED = Kind.small("passed");
     private static final Kind<Long> END = Kind.small("end");
     private static final Kind<Boolean> IS_AMOUNT = Kind.small("amount");
     private static final Kind<ColumnOrder> ORDER = new Kind<>("order", ColumnOrder::bytes);
@@ -177,6 +178,19 @@ final class PartCounts {
 
     private PairLookup pairsOf(Division division) {
         return pairs.computeIfAbsent(division.plain(), plain -> new PairLookup(findings, plain, segments));
+    }
+
+    /** Whether a sum of this {@link ScoreShape} has passed the whole rule. */
+    boolean hasPassed(Lineage shape, PartRules rules) {
+        return findings.known(passing(shape, rules)).isPresent();
+    }
+
+    void notePassed(Lineage shape, PartRules rules) {
+        findings.keep(passing(shape, rules), true);
+    }
+
+    private Question<Boolean> passing(Lineage shape, PartRules rules) {
+        return PASSED.about(Lineage.of("shape").add(shape).add(declared).build(), rules.threshold());
     }
 
     /** Without the batches that came after the cohort's last row. */

@@ -21,6 +21,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Cells;
@@ -111,6 +112,7 @@ final class PartJudge {
     List<Verdict> overrule(List<Verdict> verdicts, List<Optional<Fragment>> fragments, IntPredicate leaves) {
         List<Verdict> left = new ArrayList<>(verdicts);
         Map<Division, List<Sum>> sums = new HashMap<>();
+        Map<Integer, Runnable> ifPassed = new HashMap<>();
         for (int i = 0; i < left.size(); i++) {
             if (fragments.get(i).isEmpty()) {
                 left.set(i, new Verdict.Forgotten());
@@ -123,6 +125,14 @@ final class PartJudge {
                 left.set(i, new Verdict.Refused(Refusal.EXTREME_SCALE));
             } else if (left.get(i) instanceof Cleared cleared && leaves.test(i)) {
                 Fragment fragment = fragments.get(i).orElseThrow();
+                Optional<Lineage> shape = shapeOf(fragment);
+                PartCounts known =
+                        counts.apply(snapshot.tables().get(fragment.cohort().base()));
+                if (shape.filter(name -> known.hasPassed(name, rules)).isPresent()) {
+                    continue;
+                }
+                int position = i;
+                shape.ifPresent(name -> ifPassed.put(position, () -> known.notePassed(name, rules)));
                 try (var _ = workspace.hold(BYTES_OF_A_COLUMN * columnsTakenApart(fragment))) {
                     Optional<Refusal> objection = collect(i, fragment, cleared.partial(), sums);
                     left.set(i, objection.<Verdict>map(Verdict.Refused::new).orElse(cleared));
@@ -130,7 +140,20 @@ final class PartJudge {
             }
         }
         sums.forEach((division, own) -> refuseThin(division, own, left));
+        ifPassed.keySet().stream()
+                .filter(i -> left.get(i) instanceof Cleared)
+                .map(ifPassed::get)
+                .forEach(Runnable::run);
         return left;
+    }
+
+    /** Only an approved script's sums have one. A procedure's are judged by its call's arguments too. */
+    private Optional<Lineage> shapeOf(Fragment fragment) {
+        return partsOfJob.isEmpty()
+                        && screen.splits().isEmpty()
+                        && screen.cohort().isEmpty()
+                ? ScoreShape.of(fragment)
+                : Optional.empty();
     }
 
     private static long columnsTakenApart(Fragment fragment) {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +29,12 @@ public final class PolicyChecks {
     /** Among the builds, all the checks count as one analyst's. */
     private static final AnalystId SITE = new AnalystId("site-policy");
 
-    private record Grant(long bytes, BuildQueue queue, Executor threads) {}
+    private record Grant(long bytes, BuildQueue queue, ThreadPoolExecutor threads) {
+        /** Like a table that many jobs wait for, a check moves forward in the queue for each that waits behind it. */
+        <T> T run(Function<Workspace, T> check) {
+            return queue.run(SITE, bytes, () -> 1 + threads.getQueue().size(), () -> check.apply(new Workspace(bytes)));
+        }
+    }
 
     private final List<Grant> grants;
     private final SharedBuilds<Findings.Key, Findings.Finding> findings;
@@ -40,7 +44,7 @@ public final class PolicyChecks {
 
     public PolicyChecks(WorkMemory memory) {
         int cores = Runtime.getRuntime().availableProcessors();
-        Executor readers = threads("policy-reader", MOST_READERS);
+        ThreadPoolExecutor readers = threads("policy-reader", MOST_READERS);
         grants = List.of(
                 new Grant(WorkMemory.SMALL_CHECK, new BuildQueue(memory.smallChecks), threads("policy", cores)),
                 new Grant(BYTES_TO_READ, memory.buildQueue, readers),
@@ -64,8 +68,7 @@ public final class PolicyChecks {
         return CompletableFuture.supplyAsync(
                         () -> {
                             try {
-                                return CompletableFuture.completedFuture(grant.queue.run(
-                                        SITE, grant.bytes, () -> 1, () -> check.apply(new Workspace(grant.bytes))));
+                                return CompletableFuture.completedFuture(grant.run(check));
                             } catch (Workspace.Outgrown _) {
                                 return run(grants.subList(1, grants.size()), check, tooLarge);
                             }
@@ -78,7 +81,7 @@ public final class PolicyChecks {
         return new Findings(findings, tables.computeIfAbsent(table, _ -> new Object()), workspace);
     }
 
-    private static Executor threads(String name, int count) {
+    private static ThreadPoolExecutor threads(String name, int count) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 count,
                 count,

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 
@@ -15,7 +17,7 @@ class AdmissionTest {
     private static final long SECOND = Duration.ofSeconds(1).toNanos();
     private static final Admission.Need GRADIENT = work(MIB / 8);
     private static final Admission.Need LARGEST = work(WorkMemory.LARGEST_STEP);
-    private static final Admission.Need VECTOR = new Admission.Need(1024, 30, false);
+    private static final Admission.Need VECTOR = new Admission.Need(1024, 30, false, Map.of());
 
     private final WorkMemory memory = new WorkMemory(0);
     private long room = 100;
@@ -40,7 +42,8 @@ class AdmissionTest {
 
     @Test
     void memoryThatConsumersFreeIsPutAsideBeforeTheNextConsumerTakesIt() {
-        List.of(memory.tables, memory.auditSamples, memory.lastVerdicts).forEach(cache -> cache.tryTake(cache.limit()));
+        List.of(memory.tables, memory.findings, memory.auditSamples, memory.lastVerdicts)
+                .forEach(cache -> cache.tryTake(cache.limit()));
         while (memory.heavyConsumers.tryTake(MIB)) {}
         assertThat(enters("large", LARGEST)).isFalse();
 
@@ -50,6 +53,35 @@ class AdmissionTest {
             while (memory.heavyConsumers.tryTake(MIB)) {}
         }
         assertThat(memory.used()).isLessThanOrEqualTo(WorkMemory.BYTES);
+    }
+
+    @Test
+    void aTableIsPaidForOnceFromItsFirstStepToItsLast() {
+        Admission.Need need = tableNamed("shared");
+
+        assertThat(IntStream.range(0, 200)).allMatch(job -> enters("job-" + job, need));
+        assertThat(memory.used()).isEqualTo(200 * 1024 + 2 * MIB);
+
+        IntStream.range(0, 199).forEach(job -> admission.finish(attempt("job-" + job), need));
+        assertThat(memory.used()).isEqualTo(1024 + 2 * MIB);
+        admission.finish(attempt("job-199"), need);
+        assertThat(memory.used()).isZero();
+    }
+
+    @Test
+    void stepsWithTablesOfTheirOwnWaitTheirTurn() {
+        int running = (int) IntStream.range(0, 200)
+                .filter(job -> enters("job-" + job, tableNamed("own-" + job)))
+                .count();
+        assertThat(2 * MIB * running).isLessThanOrEqualTo(memory.largeSteps.limit());
+
+        admission.finish(attempt("job-0"), tableNamed("own-0"));
+        assertThat(enters("job-199", tableNamed("own-199"))).isFalse();
+        assertThat(enters("job-" + running, tableNamed("own-" + running))).isTrue();
+    }
+
+    private static Admission.Need tableNamed(String name) {
+        return new Admission.Need(1024, 0, false, Map.of(Lineage.of(name).build(), 2 * MIB));
     }
 
     @Test
@@ -105,7 +137,8 @@ class AdmissionTest {
         room = 0;
 
         assertThat(enters("alone", VECTOR)).isTrue();
-        assertThat(enters("restarted", new Admission.Need(1024, 30, true))).isTrue();
+        assertThat(enters("restarted", new Admission.Need(1024, 30, true, Map.of())))
+                .isTrue();
     }
 
     @Test
@@ -139,6 +172,6 @@ class AdmissionTest {
     }
 
     private static Admission.Need work(long bytes) {
-        return new Admission.Need(bytes, 0, false);
+        return new Admission.Need(bytes, 0, false, Map.of());
     }
 }

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class WorkMemoryTest {
     private final WorkMemory memory = new WorkMemory(0);
-    private final List<Quota> caches = List.of(memory.tables, memory.auditSamples, memory.lastVerdicts);
+    private final List<Quota> caches =
+            List.of(memory.tables, memory.findings, memory.auditSamples, memory.lastVerdicts);
     private final List<Quota> all = Stream.concat(
                     caches.stream(),
                     Stream.of(
@@ -22,6 +23,7 @@ class WorkMemoryTest {
                             memory.lightConsumers,
                             memory.heavyConsumers,
                             memory.builds,
+                            memory.smallChecks,
                             memory.maskedProducts))
             .toList();
 

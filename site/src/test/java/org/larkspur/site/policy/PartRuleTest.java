@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.DoubleFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -252,6 +253,34 @@ class PartRuleTest {
 
         assertRefused(site.ask(stepWith.apply(SHORT)), Refusal.FEW_ROWS_IN_PAIR);
         assertCleared(site.ask(stepWith.apply(DEBT)));
+    }
+
+    @Test
+    void aFitsEarlierIterationVouchesOnlyForWeightsOfTheSameColumns() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] *= key == 0 ? 1 : 1 - row[SHORT]);
+        open(50, "");
+        DoubleFunction<Fragment> stepWith = weight -> new Fragment.Cross(
+                Cohort.allOf(LOANS),
+                site.column("other"),
+                RowExpr.source(LOANS, 4).select(OTHER, SHORT).times(Matrix.column(0.3, weight)));
+
+        assertCleared(site.ask(stepWith.apply(0)));
+        assertRefused(site.ask(stepWith.apply(7)), Refusal.FEW_ROWS_IN_PAIR);
+        assertRefused(site.ask(stepWith.apply(8)), Refusal.FEW_ROWS_IN_PAIR);
+    }
+
+    @Test
+    void aTestOfAScoreIsJudgedAnewForEachWeight() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+        DoubleFunction<RowExpr> incomeWith = weight -> site.column("debt")
+                .times(Matrix.scalar(weight))
+                .zip(BinaryOp.LESS, RowExpr.constant(49.5))
+                .zip(BinaryOp.MULTIPLY, site.column("income"));
+
+        assertCleared(site.sum(incomeWith.apply(1), isLong()));
+        assertRefused(site.sum(incomeWith.apply(5), isLong()), Refusal.FEW_ROWS_IN_SEGMENT);
     }
 
     @Test
