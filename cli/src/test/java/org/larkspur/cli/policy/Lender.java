@@ -86,7 +86,8 @@ final class Lender implements AutoCloseable {
                         () -> threshold,
                         Duration.ZERO,
                         List.of(),
-                        () -> true),
+                        () -> true,
+                        true),
                 export(book));
         this.evaluator = new Evaluator(1, 1 << 26, root.resolve("spill"));
         this.rule = new PartRule(new PolicyChecks(evaluator.workMemory()));
