@@ -90,10 +90,13 @@ def benchmark(options: argparse.Namespace, scratch: Path) -> dict:
     data = LoanData.generate(folder, options.rows, options.seed, missing=missing, book=options.book)
     if options.book == "tape":
         try:
-            arrivals = on_tape(arrivals, data, options.seed)
+            arrivals = on_tape(arrivals, data, options.seed, options.approved)
         except TooFewRows as problem:
             sys.exit(f"larkspur bench: with {options.rows} rows, {problem}")
     jobs = [arrival.job for arrival in arrivals]
+    if options.book == "tape":
+        columns, lenders = np.mean([(len(job.design.columns), len(job.design.lenders)) for job in jobs], axis=0)
+        print(f"on average a job keeps {columns:.0f} columns and {lenders:.1f} lenders", flush=True)
     if options.book == "dense" and fewest_rows_at_gate(data, jobs, options.lenders) < GATE_ROWS:
         sys.exit(f"larkspur bench: {options.rows} rows leave some lender under {GATE_ROWS} defaults in a cohort")
     print("running the pooled batch ...", flush=True)

@@ -11,8 +11,9 @@ import numpy as np
 
 from ...harness.data import LoanData
 from .cohorts import Cohort
-from .jobs import DENSE_COLUMNS, Job, Pca, Preparation
+from .jobs import DENSE_COLUMNS, Job, Logistic, Pca, Preparation
 from .mixes import Arrival, deal
+from .refusals import LenderRules
 
 PREPARATIONS = (("zero", "log"), ("zero", "cap"), ("mean", "cap"))
 
@@ -28,14 +29,25 @@ class TooFewRows(Exception):
     pass
 
 
-def on_tape(arrivals: list[Arrival], data: LoanData, seed: int) -> list[Arrival]:
-    screens = {cohort: _Screen(data, cohort) for cohort in {arrival.job.design.cohort for arrival in arrivals}}
+def on_tape(arrivals: list[Arrival], data: LoanData, seed: int, approved: bool = False) -> list[Arrival]:
+    """Sites that admit only approved scripts refuse more."""
+    rules = _rules_by_lender(data) if approved else {}
+    cohorts = {arrival.job.design.cohort for arrival in arrivals}
+    screens = {cohort: _Screen(data, cohort, rules) for cohort in cohorts}
     caps = _caps(data["loans"])
     hands = deal([Preparation(fill, tail, caps) for fill, tail in PREPARATIONS], len(arrivals), Random(seed))
     return [
         replace(arrival, job=screens[arrival.job.design.cohort].fitted(arrival.job, preparation))
         for arrival, preparation in zip(arrivals, hands, strict=True)
     ]
+
+
+def _rules_by_lender(data: LoanData) -> dict[int, LenderRules]:
+    lenders, firsts = np.unique(data["lender"][:, 0].astype(int), return_index=True)
+    return {
+        lender: LenderRules(data["loans"][first:end, :DENSE_COLUMNS], data["defaults"][first:end, 0])
+        for lender, first, end in zip(lenders.tolist(), firsts, [*firsts[1:], None])
+    }
 
 
 def _caps(loans: np.ndarray) -> tuple[float, ...]:
@@ -47,16 +59,21 @@ def _caps(loans: np.ndarray) -> tuple[float, ...]:
 class _Screen:
     """The lenders that have enough defaults in a cohort, and the columns that are common enough at all of those."""
 
-    def __init__(self, data: LoanData, cohort: Cohort) -> None:
+    def __init__(self, data: LoanData, cohort: Cohort, rules: dict[int, LenderRules]) -> None:
         lender, inside = data["lender"][:, 0].astype(int), cohort.mask(data["loans"])
         defaults = np.bincount(lender, data["defaults"][:, 0] * inside)
         self._lenders = tuple(np.flatnonzero(defaults >= FEWEST_DEFAULTS).tolist())
         if not self._lenders:
             raise TooFewRows(f"no lender has {FEWEST_DEFAULTS} defaults where {cohort.dml()}")
-        self._common, self._countable, self._paired = np.ones((3, DENSE_COLUMNS), dtype=bool)
+        self._common, self._countable, self._paired, self._common_outside = np.ones((4, DENSE_COLUMNS), dtype=bool)
+        self._rare_pairs = np.zeros((DENSE_COLUMNS + 1, DENSE_COLUMNS + 1), dtype=bool)
         for each in self._lenders:
             first, end = np.searchsorted(lender, [each, each + 1])
             cells = data["loans"][first:end, :DENSE_COLUMNS]
+            if each in rules:
+                self._rare_pairs |= rules[each].rare_pairs
+                self._countable &= ~rules[each].near_gaps
+                self._common_outside &= ~rules[each].thin_among(cells[~inside[first:end]])
             gaps = np.isnan(cells)
             filled = (~gaps & (cells != 0))[inside[first:end]]
             self._common &= filled.sum(axis=0) >= FEWEST_TERMS
@@ -67,11 +84,26 @@ class _Screen:
                 self._paired[column] &= (pairs[column, self._paired] >= FEWEST_TERMS).all()
 
     def fitted(self, job: Job, preparation: Preparation) -> Job:
-        """A mean needs the count of the gaps, and a PCA every cell of X'X."""
-        usable = self._common & (self._countable | (preparation.fill == "zero"))
+        """A mean needs the count of the gaps, and a PCA every cell of X'X.
+
+        With gaps as zeros, a sum over all the rows less one over the cohort gives the sum over the others.
+        """
+        usable = self._common & (self._common_outside if preparation.fill == "zero" else self._countable)
         usable &= self._paired | (not isinstance(job, Pca))
-        columns = np.array([column + 1 for column in job.design.columns if usable[column]])
+        usable &= np.isin(np.arange(DENSE_COLUMNS), job.design.columns)
+        if preparation.tail == "cap" and not isinstance(job, Pca):
+            self._drop_rare_pairs(job, usable)
+        columns = np.flatnonzero(usable) + 1
         runs = np.split(columns, np.flatnonzero(np.diff(columns) != 1) + 1)
         ranges = tuple((int(run[0]), int(run[-1])) for run in runs)
         design = replace(job.design, ranges=ranges, standardized=True, preparation=preparation, lenders=self._lenders)
         return replace(job, design=design)
+
+    def _drop_rare_pairs(self, job: Job, usable: np.ndarray) -> None:
+        """No sum may be a polynomial in both columns of one. The column that is in most pairs goes first."""
+        if isinstance(job, Logistic):
+            usable &= ~self._rare_pairs[:-1, -1]
+            if not job.monitored or job.signed_labels:
+                return
+        while (pairs := (self._rare_pairs[:-1, :-1] & np.outer(usable, usable)).sum(axis=1)).any():
+            usable[pairs.argmax()] = False

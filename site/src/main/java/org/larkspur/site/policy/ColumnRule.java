@@ -65,11 +65,17 @@ final class ColumnRule {
         }
         Set<Set<StoredColumn>> left = variablesOf(sides.getFirst());
         Set<Set<StoredColumn>> right = variablesOf(sides.getLast());
+        Set<StoredColumn> onTheLeft = left.stream().flatMap(Set::stream).collect(Collectors.toSet());
+        Set<StoredColumn> onTheRight = right.stream().flatMap(Set::stream).collect(Collectors.toSet());
+        List<Set<StoredColumn>> mixed = Stream.concat(left.stream(), right.stream())
+                .filter(columns -> columns.size() > 1)
+                .toList();
         return pairs.stream()
-                .anyMatch(pair -> sharesOf(pair, left).stream()
-                        .anyMatch(some -> sharesOf(pair, right).stream()
-                                .anyMatch(others -> pair.stream()
-                                        .allMatch(column -> some.contains(column) || others.contains(column)))));
+                .map(List::copyOf)
+                .anyMatch(pair -> Stream.of(pair, pair.reversed())
+                                .anyMatch(
+                                        own -> onTheLeft.contains(own.getFirst()) && onTheRight.contains(own.getLast()))
+                        || mixed.stream().anyMatch(columns -> columns.containsAll(pair)));
     }
 
     /** Of a table's borrowers. A near copy is none unless cohorts may test it, since nobody can sum by it. */
@@ -113,12 +119,6 @@ final class ColumnRule {
     private Division wholeOf(Table table) {
         return new Division(
                 snapshot, table, Parts.ONE, Parts.ONE, SummedSet.ALL, table.rows(), new TreeSet<>(), List.of());
-    }
-
-    private static Set<List<StoredColumn>> sharesOf(Set<StoredColumn> pair, Set<Set<StoredColumn>> side) {
-        return side.stream()
-                .map(columns -> pair.stream().filter(columns::contains).toList())
-                .collect(Collectors.toSet());
     }
 
     /** For each column of a recipe, the stored columns in which it is a polynomial. */

@@ -5,11 +5,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -23,20 +20,17 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.bounds.Bound;
-import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.GateProbe;
 import org.larkspur.algebra.fragment.Partial;
 import org.larkspur.algebra.fragment.Refusal;
-import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.PartRules;
 import org.larkspur.gate.Verdict;
-import org.larkspur.site.store.RowHistory;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 import org.slf4j.Logger;
@@ -72,14 +66,13 @@ final class PartJudge {
     private final GroupingTests grouping;
     private final Function<Table, PartCounts> counts;
     private final Workspace workspace;
+    private final Divisions divisions;
     private final ThinSets thinSets;
 
     /** Into which a procedure's arguments cut the rows. An approved script has only its fragments' filters. */
     private final Optional<Parts> partsOfJob;
 
     private final Map<RowExpr, Optional<Parts>> cuts = new HashMap<>();
-    private final Map<DatasetName, Parts> allSegments = new HashMap<>();
-    private final Map<Division, PartCounts.Census> censuses = new HashMap<>();
 
     PartJudge(
             Snapshot snapshot,
@@ -95,6 +88,7 @@ final class PartJudge {
         Map<Table, PartCounts> byTable = new HashMap<>();
         this.counts = table ->
                 byTable.computeIfAbsent(table, _ -> new PartCounts(checks.findingsOn(table, workspace), segments));
+        this.divisions = new Divisions(snapshot, segments, rules, counts);
         this.thinSets = new ThinSets(workspace, this::thinAmong);
         this.columns = new ColumnRule(snapshot, segments, rules, counts);
         this.screen = screen;
@@ -171,14 +165,14 @@ final class PartJudge {
                 filters.stream().filter(filter -> cutBy(filter).isPresent()).collect(Collectors.toSet());
         filters.removeIf(filter -> cohort.contains(filter) || filter.op() instanceof RowOp.HeldBy);
         Parts own = cohort.stream().map(filter -> cutBy(filter).orElseThrow()).reduce(Parts.ONE, Parts::and);
-        Division finest = divisionOf(
+        Division finest = divisions.of(
                 fragment,
                 partsOfJob.orElse(own),
                 Stream.concat(cohort.stream(), screen.cohort().stream()).toList());
         GateProbe.Reach reach = GateProbe.reachOf(fragment).orElse(GateProbe.Reach.COHORT);
-        Division division = reach == GateProbe.Reach.JOB ? finest : divisionOf(fragment, own, cohort);
+        Division division = reach == GateProbe.Reach.JOB ? finest : divisions.of(fragment, own, cohort);
         for (Division each : List.of(finest, division)) {
-            Optional<PartTally.Thin> small = censusOf(each).thin().filter(thin -> isDenied(each, thin));
+            Optional<PartTally.Thin> small = divisions.tooSmallIn(each);
             if (small.isPresent()) {
                 return Optional.of(small.get().isOfNewRows() ? Refusal.SMALL_BATCH : Refusal.SMALL_SEGMENT);
             }
@@ -222,7 +216,7 @@ final class PartJudge {
                 new Sum(position, GateProbe.is(fragment), thinSets.searchIn(division), List.of(), tests, ofCurves);
         if (reach == GateProbe.Reach.JOB) {
             // What is chance in each small part may be none in all of them together.
-            sums.computeIfAbsent(divisionOf(fragment, own, cohort), _ -> new ArrayList<>())
+            sums.computeIfAbsent(divisions.of(fragment, own, cohort), _ -> new ArrayList<>())
                     .add(testsAlone);
         } else if (!isDivided
                 && ((GateProbe.is(fragment) && reach == GateProbe.Reach.COHORT)
@@ -281,14 +275,14 @@ final class PartJudge {
     }
 
     private Map<SummedSet, PartTally.Thin> thinAmong(Division division, Set<SummedSet> sets) {
-        int partsHeld = censusOf(division.ofAllParts()).partsHeld();
+        int partsHeld = divisions.partsHeldIn(division);
         return counts.apply(division.table())
                 .thinAmong(sets, set -> lowestRowOf(set, division), division, rules, partsHeld);
     }
 
     private void refuseThin(Division division, List<Sum> sums, List<Verdict> verdicts) {
         PartCounts known = counts.apply(division.table());
-        int partsHeld = censusOf(division.ofAllParts()).partsHeld();
+        int partsHeld = divisions.partsHeldIn(division);
         Map<Split, PartTally.Thin> refused = known.refusedAmong(
                 sums.stream().flatMap(sum -> sum.splits.stream()).collect(Collectors.toSet()),
                 division,
@@ -357,52 +351,6 @@ final class PartJudge {
         return division.batches().isEmpty()
                 ? division.table().rows()
                 : division.batches().getFirst();
-    }
-
-    /** Jobs can piece X'X together, so all the columns of these borrowers count, whichever of them this job reads. */
-    private PartCounts.Census censusOf(Division division) {
-        return censuses.computeIfAbsent(division, _ -> {
-            int columns = segments.beside(division.table().holding().dataset()).stream()
-                    .mapToInt(holding -> holding.schema().size())
-                    .sum();
-            PartCounts.Census census = counts.apply(division.table()).census(division, rules.leastPart(columns));
-            census.thin()
-                    .filter(thin -> isDenied(division, thin))
-                    .ifPresent(thin -> LOG.info(
-                            "A job is denied, since a part needs {} rows, and there are fewer among {}",
-                            rules.leastPart(columns),
-                            division.placeOf(thin)));
-            return census;
-        });
-    }
-
-    /** A whole table needs only the threshold. */
-    private static boolean isDenied(Division division, PartTally.Thin thin) {
-        return thin.isOfNewRows() || !division.parts().equals(Parts.ONE);
-    }
-
-    private Division divisionOf(Fragment fragment, Parts parts, Collection<RowExpr> cohort) {
-        DatasetName base = fragment.cohort().base();
-        Table table = snapshot.tables().get(base);
-        SortedMap<DatasetName, RowHistory> histories = new TreeMap<>();
-        Stream.concat(Stream.of(base), RowExpr.datasetsOf(fragment.roots()).stream())
-                .forEach(dataset ->
-                        histories.put(dataset, snapshot.tables().get(dataset).history()));
-        NavigableSet<Long> batches = histories.values().stream()
-                .flatMap(history -> history.batches().stream())
-                .filter(row -> row > 0)
-                .collect(Collectors.toCollection(TreeSet::new));
-        histories.values().removeIf(history -> history.witnesses().isEmpty());
-        Set<DatasetName> beside =
-                segments.beside(base).stream().map(Holding::dataset).collect(Collectors.toSet());
-        Parts own = parts.within(beside);
-        Parts all = own.starts().isEmpty() ? own : own.and(allSegments.computeIfAbsent(base, segments::allBeside));
-        SummedSet taken = SummedSet.where(cohort.stream()
-                .filter(filter -> beside.containsAll(filter.datasets()))
-                .collect(Collectors.toSet()));
-        return counts.apply(table)
-                .endingWithCohort(new Division(
-                        snapshot, table, own, all, taken, table.rows(), batches, List.copyOf(histories.keySet())));
     }
 
     /** A plan may make a filter of a bin or a label. That cuts no segments, even where it happens to follow them. */
