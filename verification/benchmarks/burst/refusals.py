@@ -20,7 +20,7 @@ class LenderRules:
 
         # An amount that has zeros, and another such column, which are both other than zero in only a few rows.
         sparse = shared.diagonal() < len(cells)
-        amount = np.array([is_sparse and _is_amount(column) for is_sparse, column in zip(sparse, columns)])
+        amount = np.array([sparse[at] and _is_amount(column) for at, column in enumerate(columns)])
         self._amount = amount[:-1]
         self._flag = np.array([np.isin(column, (0, 1)).all() for column in cells.T])
         self.rare_pairs = _are_few(shared) & np.outer(amount, sparse)

@@ -46,7 +46,7 @@ def _rules_by_lender(data: LoanData) -> dict[int, LenderRules]:
     lenders, firsts = np.unique(data["lender"][:, 0].astype(int), return_index=True)
     return {
         lender: LenderRules(data["loans"][first:end, :DENSE_COLUMNS], data["defaults"][first:end, 0])
-        for lender, first, end in zip(lenders.tolist(), firsts, [*firsts[1:], None])
+        for lender, first, end in zip(lenders.tolist(), firsts, [*firsts[1:], None], strict=True)
     }
 
 
