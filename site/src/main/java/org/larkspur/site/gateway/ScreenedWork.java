@@ -33,6 +33,7 @@ record ScreenedWork(Work admitted, List<Probe> probes, List<Optional<Verdict>> o
                 admitted.add(fragment);
             }
         }
+        screen.screened(work);
         return new ScreenedWork(new Work(admitted, work.retained(), work.checks()), probes, objections);
     }
 

@@ -5,24 +5,19 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.approval.Approval;
 import org.larkspur.algebra.catalog.Holding;
-import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.library.Procedures;
 import org.larkspur.algebra.library.Signature;
-import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.gate.Verdict;
 import org.larkspur.protocol.disk.JsonFile;
 
 /** The scripts that a policy admits: all, or else procedures with lawful arguments, and scripts with approved ones. */
@@ -99,7 +94,7 @@ public final class Approvals {
         if (admitEverything()) {
             return (_, _) -> Optional.empty();
         } else if (!approved.isEmpty()) {
-            return (fragment, mustBeOpen) -> objectionTo(approved, fragment, mustBeOpen);
+            return new ApprovedScript(approved);
         } else if (procedures.containsKey(script)) {
             return ArgumentRules.screen(
                     procedures.get(script),
@@ -109,19 +104,5 @@ public final class Approvals {
                     admittedAmong(holdings));
         }
         return new Screen.Shut(LIBRARY.containsKey(script) ? Refusal.UNAPPROVED_LIBRARY : Refusal.NOT_ADMITTED);
-    }
-
-    private static Optional<Verdict> objectionTo(
-            List<ApprovedShapes> approved, Fragment fragment, Set<RowExpr> mustBeOpen) {
-        // Every approval of the script sees the fragment, since each must remember the values that it keeps.
-        ApprovedShapes.Fit best = approved.stream()
-                .map(shapes -> shapes.fit(fragment, mustBeOpen))
-                .max(Comparator.naturalOrder())
-                .orElseThrow();
-        return switch (best) {
-            case APPROVED -> Optional.empty();
-            case UNKNOWN -> Optional.of(new Verdict.Forgotten());
-            case NONE -> Optional.of(new Verdict.Refused(Refusal.NOT_ADMITTED));
-        };
     }
 }

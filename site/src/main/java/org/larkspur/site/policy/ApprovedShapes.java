@@ -10,7 +10,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
-import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.approval.Approval;
 import org.larkspur.algebra.approval.CanonicalText;
 import org.larkspur.algebra.fragment.Fragment;
@@ -19,14 +18,10 @@ import org.larkspur.algebra.rows.RowOp;
 
 /** Matches fragments against one approval. It believes nothing that it is told: a recalled value must have been seen. */
 final class ApprovedShapes {
-    private static final int KEPT_VALUES_REMEMBERED = 1 << 14;
     private static final int NO_INPUT = -1;
 
     private final Map<Opening, List<Approval.Step>> steps;
     private final Map<String, List<Approval.Aggregate>> aggregates;
-
-    /** What a recipe matches follows from its lineage alone, so all attempts share this. */
-    private final Lru<Lineage, Set<Integer>> kept = new Lru<>(KEPT_VALUES_REMEMBERED);
 
     /** From worst to best. */
     enum Fit {
@@ -46,14 +41,18 @@ final class ApprovedShapes {
         aggregates = approval.aggregates().stream().collect(Collectors.groupingBy(Approval.Aggregate::kind));
     }
 
-    synchronized Fit fit(Fragment fragment, Set<RowExpr> mustBeOpen) {
+    /** @param kept for each of the attempt's kept values, the values of this approval that it could be. Those that the fragment keeps are added */
+    Fit fit(Fragment fragment, Set<RowExpr> mustBeOpen, Map<Lineage, Set<Integer>> kept) {
         // By identity, since a recall may claim any lineage.
         Map<RowExpr, Set<Integer>> values = new IdentityHashMap<>();
         for (RowExpr node : RowExpr.inputsFirst(fragment.roots())) {
             List<Set<Integer>> inputs = node.inputs().stream().map(values::get).toList();
             Set<Integer> found = switch (node.op()) {
-                case RowOp.Recall _ -> kept.find(node.lineage()).orElse(null);
-                case RowOp.Keep _ -> kept.keep(node.lineage(), inputs.getFirst());
+                case RowOp.Recall _ -> kept.get(node.lineage());
+                case RowOp.Keep _ -> {
+                    kept.put(node.lineage(), Set.copyOf(inputs.getFirst()));
+                    yield inputs.getFirst();
+                }
                 default -> valuesMadeBy(node.op(), inputs, mustBeOpen.contains(node));
             };
             if (found == null) {

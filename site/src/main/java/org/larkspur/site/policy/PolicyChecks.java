@@ -65,16 +65,10 @@ public final class PolicyChecks {
             return CompletableFuture.completedFuture(tooLarge);
         }
         Grant grant = grants.getFirst();
-        return CompletableFuture.supplyAsync(
-                        () -> {
-                            try {
-                                return CompletableFuture.completedFuture(grant.run(check));
-                            } catch (Workspace.Outgrown _) {
-                                return run(grants.subList(1, grants.size()), check, tooLarge);
-                            }
-                        },
-                        grant.threads)
-                .thenCompose(result -> result);
+        return CompletableFuture.supplyAsync(() -> grant.run(check), grant.threads)
+                .exceptionallyCompose(failure -> failure.getCause() instanceof Workspace.Outgrown
+                        ? run(grants.subList(1, grants.size()), check, tooLarge)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     Findings findingsOn(Table table, Workspace workspace) {

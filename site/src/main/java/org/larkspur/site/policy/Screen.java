@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
 
@@ -15,6 +16,9 @@ public interface Screen {
      * @return nothing if the fragment may run
      */
     Optional<Verdict> objectionTo(Fragment fragment, Set<RowExpr> mustBeOpen);
+
+    /** All of a step's fragments have been screened, so what it does not retain may be forgotten. */
+    default void screened(Work work) {}
 
     /** Why it may ask nothing at all. */
     default Optional<Refusal> objection() {

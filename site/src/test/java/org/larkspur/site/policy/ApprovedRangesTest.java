@@ -14,9 +14,11 @@ import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.RangeCheck.Step;
+import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Verdict;
 
 /** A range around a threshold asks whether any row lies in it. That would undo an approval which fixes the threshold. */
 class ApprovedRangesTest {
@@ -33,9 +35,25 @@ class ApprovedRangesTest {
         Set<RowExpr> ranged = RangeCheck.rangedIn(
                 COUNT, List.of(new RangeCheck(COUNT, RangeCheck.Scope.KINK, steps, List.of(2), Matrix.scalar(0))));
 
-        assertThat(approved(true).fit(COUNT, Set.of())).isEqualTo(ApprovedShapes.Fit.APPROVED);
-        assertThat(approved(true).fit(COUNT, ranged)).isEqualTo(ApprovedShapes.Fit.NONE);
-        assertThat(approved(false).fit(COUNT, ranged)).isEqualTo(ApprovedShapes.Fit.APPROVED);
+        assertThat(approved(true).fit(COUNT, Set.of(), Map.of())).isEqualTo(ApprovedShapes.Fit.APPROVED);
+        assertThat(approved(true).fit(COUNT, ranged, Map.of())).isEqualTo(ApprovedShapes.Fit.NONE);
+        assertThat(approved(false).fit(COUNT, ranged, Map.of())).isEqualTo(ApprovedShapes.Fit.APPROVED);
+    }
+
+    @Test
+    void whatAKeptValueMatchesIsRememberedOnlyWhileItsAttemptRetainsIt() {
+        ApprovedShapes approval = approved(true);
+        Screen screen = new ApprovedScript(List.of(approval));
+        Fragment keeping = new Fragment.Sums(Cohort.allOf(LOANS), ABOVE.kept());
+        Fragment recalling = new Fragment.Sums(Cohort.allOf(LOANS), ABOVE.recalled());
+
+        assertThat(screen.objectionTo(keeping, Set.of())).isEmpty();
+        screen.screened(new Work(List.of(keeping), Set.of(ABOVE.lineage())));
+        screen.screened(new Work(List.of(recalling), Set.of()));
+        assertThat(screen.objectionTo(recalling, Set.of())).as("asked again").isEmpty();
+
+        screen.screened(new Work(List.of(COUNT), Set.of()));
+        assertThat(screen.objectionTo(recalling, Set.of())).contains(new Verdict.Forgotten());
     }
 
     private static ApprovedShapes approved(boolean bound) {
