@@ -987,6 +987,9 @@ One entry for each bug, under its id.
 
 ## Declarations in place of guesses, memory at safe sites, and joins
 
+- [5100](5100-L16-I4-the-owner-states-the-rows.md) L16, I4: The owner states the rows
+- [5101](5101-I40-I7-an-append-needs-a-stored-key.md) I40, I7: An append needs a key, and a key is a stored column
+- [5102](5102-V2-manifests-are-read.md) V2: Manifests are read
 - [5000](5000-a-second-reading-of-K11-R7-R10.md) A second reading of K11, R7 and R10
 - [5001](5001-carry-the-product-with-the-residual.md) Carry the product with a carried residual
 - [5002](5002-a-mean-is-good-to-a-few-places.md) A compensated mean is good to a few last places
