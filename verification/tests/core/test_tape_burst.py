@@ -20,9 +20,10 @@ def test_a_burst_on_the_tape_under_approvals_has_every_answer_right(tmp_path):
     book = LoanData.generate(tmp_path / "data", ROWS, SEED, book="tape")
     arrivals = []
     for arrival in on_tape(mix("burst", SEED, count=10, iterations=30), book, SEED, approved=True):
-        design = arrival.job.design
-        design = replace(design, lenders=tuple(lender for lender in design.lenders if lender in LENDERS))
-        arrivals.append(replace(arrival, job=replace(arrival.job, design=design)))
+        # A lender with too few defaults in the cohort is left out, and the other would not answer alone.
+        if set(LENDERS) <= set(arrival.job.design.lenders):
+            design = replace(arrival.job.design, lenders=LENDERS)
+            arrivals.append(replace(arrival, job=replace(arrival.job, design=design)))
     jobs = [arrival.job for arrival in arrivals]
     assert len({job.kind for job in jobs}) == len({job.design.preparation for job in jobs}) == 3
     for site in book.sites.iterdir():
