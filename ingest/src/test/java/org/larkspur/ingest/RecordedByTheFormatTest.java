@@ -78,19 +78,10 @@ class RecordedByTheFormatTest {
      */
     @ParameterizedTest
     @ValueSource(strings = {"pandas-sliced.parquet", "pandas-sorted.parquet"})
-    void keysThatPandasNotedAsARangeAreRefused(String name) throws IOException {
+    void aRangeThatPandasNotedIsNoKey(String name) throws IOException {
         Files.copy(Path.of("src/test/resources/parquet", name), folder.resolve("loans.parquet"));
-        assertThatThrownBy(() -> Export.in(folder)).hasMessageContainingAll("keys are not stored", "index=True");
-    }
-
-    @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            value = {"null | 7 x", "\"key\" | 7 x, 1 AS key"})
-    void aRangeWithoutANameOrBesideAStoredKeyIsNoObstacle(String name, String columns) throws Exception {
-        parquet(folder.resolve("loans.parquet"), "SELECT " + columns, """
-                , KV_METADATA {pandas: '{"index_columns": [{"kind": "range", "name": %s, "start": 0, "stop": 1, "step": 1}]}'}""".formatted(name));
-        assertThat(Export.in(folder).column(0)).containsExactly(7.0);
+        assertThat(SourceFiles.open(Export.sourceIn(folder), SchemaFile.NONE).hasKeys())
+                .isFalse();
     }
 
     @Test
