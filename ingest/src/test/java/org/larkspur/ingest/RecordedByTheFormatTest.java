@@ -90,7 +90,7 @@ class RecordedByTheFormatTest {
                 write(folder.resolve("loans/part-1.csv"), "key,delay\n1,\n").getParent();
         Files.copy(Path.of("src/test/resources/parquet/pandas-durations.parquet"), parts.resolve("part-2.parquet"));
         assertThat(Export.in(folder).rows()).hasSizeGreaterThan(1).containsEntry(1L, List.of(Double.NaN));
-        assertThat(SourceFiles.open(parts, SchemaFile.NONE).currencies()).containsEntry("delay", "elapsed days");
+        assertThat(SourceFiles.open(parts, SchemaFile.NONE).currencies("")).containsEntry("delay", "elapsed days");
     }
 
     @Test
@@ -116,10 +116,11 @@ class RecordedByTheFormatTest {
 
     /** By pyarrow. The nearest such float to 9999 is 10000. */
     @Test
-    void aFloatOf16BitsIsWhatWasWritten() throws IOException {
+    void aFloatOf16BitsIsReadAsItIsStored() throws IOException {
         Files.copy(Path.of("src/test/resources/parquet/pandas-halves.parquet"), folder.resolve("loans.parquet"));
         write(folder.resolve("loans.format.json"), "{\"missing\": [\"9999\"]}");
-        assertThat(Export.in(folder).column(0)).containsExactly(0.8, -12.34, 6e-8, 65504.0, Double.NaN, Double.NaN);
+        assertThat(Export.in(folder).column(0))
+                .containsExactly(0.7998046875, -12.34375, 0x1p-24, 65504.0, Double.NaN, Double.NaN);
     }
 
     @Test
