@@ -26,6 +26,7 @@ import org.larkspur.site.memory.Admission;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.policy.PartRule;
+import org.larkspur.site.policy.PolicyChecks;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.RaritySearch;
 import org.larkspur.site.policy.Screen;
@@ -80,8 +81,8 @@ final class Attempts {
     private final WorkMemory memory;
     private final Admission admission;
     private final Claims claims;
-    private final RaritySearch rarities = new RaritySearch();
-    private final PartRule partRule = new PartRule();
+    private final RaritySearch rarities;
+    private final PartRule partRule;
     private long claimedAt;
 
     Attempts(
@@ -102,6 +103,9 @@ final class Attempts {
         this.memory = evaluator.workMemory();
         this.admission = new Admission(memory, evaluator::roomForValues);
         this.claims = new Claims(store);
+        PolicyChecks checks = new PolicyChecks(memory);
+        this.rarities = new RaritySearch(checks);
+        this.partRule = new PartRule(checks);
         this.clock = clock;
     }
 
@@ -287,7 +291,8 @@ final class Attempts {
         if (known.isPresent()) {
             return new Granted<>(lease, new Running(permit, known.get()));
         }
-        Admission.Need need = request.needOn(lease.snapshot());
+        Admission.Need need = request.needOn(
+                lease.snapshot(), permit.threshold() * lease.snapshot().rowsPerPerson(request.datasets()));
         return !suspects.mustWait(attempt.job()) && admission.tryEnter(attempt, need, clock.nanos())
                 ? new Granted<>(lease, new Running(permit, evaluate(attempt, lease, question, request, need)))
                 : new Busy<>();

@@ -3,36 +3,34 @@ package org.larkspur.site.policy;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.bounds.Bound;
-import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.GateProbe;
 import org.larkspur.algebra.fragment.Partial;
 import org.larkspur.algebra.fragment.Refusal;
-import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.PartRules;
 import org.larkspur.gate.Verdict;
-import org.larkspur.site.store.RowHistory;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 import org.slf4j.Logger;
@@ -42,14 +40,20 @@ import org.slf4j.LoggerFactory;
 final class PartJudge {
     private static final Logger LOG = LoggerFactory.getLogger(PartJudge.class);
 
-    /** Over all the steps of its recipes. Each takes 8 kB for a block. */
+    /** Over all the steps of its recipes. */
     private static final int MOST_COLUMNS_OF_A_SET = 1 << 15;
+
+    /** For each column of each step, while its fragment is taken apart. */
+    private static final int BYTES_OF_A_COLUMN = 256;
+
+    /** For each sum, test and split, until the step's are counted. */
+    private static final int BYTES_OF_A_QUESTION = 768;
 
     /** The sets behind the fragment at one position of the step. */
     private record Sum(
             int position,
             boolean isProbe,
-            List<SummedSet> sets,
+            ThinSets.Search sets,
             List<Split> splits,
             Set<RowExpr> tests,
             List<RowExpr> ofCurves) {}
@@ -61,29 +65,31 @@ final class PartJudge {
     private final ColumnRule columns;
     private final GroupingTests grouping;
     private final Function<Table, PartCounts> counts;
-
-    /** If not, these rows are one lender's range among those that the gate has judged together. */
-    private final boolean isJudgedByGate;
+    private final Workspace workspace;
+    private final Divisions divisions;
+    private final ThinSets thinSets;
 
     /** Into which a procedure's arguments cut the rows. An approved script has only its fragments' filters. */
     private final Optional<Parts> partsOfJob;
 
     private final Map<RowExpr, Optional<Parts>> cuts = new HashMap<>();
-    private final Map<DatasetName, Parts> allSegments = new HashMap<>();
-    private final Map<Division, PartCounts.Census> censuses = new HashMap<>();
 
     PartJudge(
             Snapshot snapshot,
             Segments segments,
             Screen screen,
             PartRules rules,
-            Function<Table, PartCounts> counts,
-            boolean isJudgedByGate) {
-        this.isJudgedByGate = isJudgedByGate;
+            PolicyChecks checks,
+            Workspace workspace) {
         this.snapshot = snapshot;
         this.segments = segments;
         this.rules = rules;
-        this.counts = counts;
+        this.workspace = workspace;
+        Map<Table, PartCounts> byTable = new HashMap<>();
+        this.counts = table ->
+                byTable.computeIfAbsent(table, _ -> new PartCounts(checks.findingsOn(table, workspace), segments));
+        this.divisions = new Divisions(snapshot, segments, rules, counts);
+        this.thinSets = new ThinSets(workspace, this::thinAmong);
         this.columns = new ColumnRule(snapshot, segments, rules, counts);
         this.screen = screen;
         this.grouping = new GroupingTests(screen.splits().orElseGet(Splits::new), snapshot, segments);
@@ -100,6 +106,7 @@ final class PartJudge {
     List<Verdict> overrule(List<Verdict> verdicts, List<Optional<Fragment>> fragments, IntPredicate leaves) {
         List<Verdict> left = new ArrayList<>(verdicts);
         Map<Division, List<Sum>> sums = new HashMap<>();
+        Map<Integer, Runnable> ifPassed = new HashMap<>();
         for (int i = 0; i < left.size(); i++) {
             if (fragments.get(i).isEmpty()) {
                 left.set(i, new Verdict.Forgotten());
@@ -111,12 +118,43 @@ final class PartJudge {
                 // Whatever the gate said, since its refusal would tell where the rows lie.
                 left.set(i, new Verdict.Refused(Refusal.EXTREME_SCALE));
             } else if (left.get(i) instanceof Cleared cleared && leaves.test(i)) {
-                Optional<Refusal> objection = collect(i, fragments.get(i).orElseThrow(), cleared.partial(), sums);
-                left.set(i, objection.<Verdict>map(Verdict.Refused::new).orElse(cleared));
+                Fragment fragment = fragments.get(i).orElseThrow();
+                Optional<Lineage> shape = shapeOf(fragment);
+                PartCounts known =
+                        counts.apply(snapshot.tables().get(fragment.cohort().base()));
+                if (shape.filter(name -> known.hasPassed(name, rules)).isPresent()) {
+                    continue;
+                }
+                int position = i;
+                shape.ifPresent(name -> ifPassed.put(position, () -> known.notePassed(name, rules)));
+                try (var _ = workspace.hold(BYTES_OF_A_COLUMN * columnsTakenApart(fragment))) {
+                    Optional<Refusal> objection = collect(i, fragment, cleared.partial(), sums);
+                    left.set(i, objection.<Verdict>map(Verdict.Refused::new).orElse(cleared));
+                }
             }
         }
         sums.forEach((division, own) -> refuseThin(division, own, left));
+        ifPassed.keySet().stream()
+                .filter(i -> left.get(i) instanceof Cleared)
+                .map(ifPassed::get)
+                .forEach(Runnable::run);
         return left;
+    }
+
+    /** Only an approved script's sums have one. A procedure's are judged by its call's arguments too. */
+    private Optional<Lineage> shapeOf(Fragment fragment) {
+        return partsOfJob.isEmpty()
+                        && screen.splits().isEmpty()
+                        && screen.cohort().isEmpty()
+                ? ScoreShape.of(fragment)
+                : Optional.empty();
+    }
+
+    private static long columnsTakenApart(Fragment fragment) {
+        return RowExpr.inputsFirst(fragment.roots()).stream()
+                .distinct()
+                .mapToLong(RowExpr::cols)
+                .sum();
     }
 
     /** Adds the fragment to those whose sets must be counted, unless it is settled without that. */
@@ -127,14 +165,14 @@ final class PartJudge {
                 filters.stream().filter(filter -> cutBy(filter).isPresent()).collect(Collectors.toSet());
         filters.removeIf(filter -> cohort.contains(filter) || filter.op() instanceof RowOp.HeldBy);
         Parts own = cohort.stream().map(filter -> cutBy(filter).orElseThrow()).reduce(Parts.ONE, Parts::and);
-        Division finest = divisionOf(
+        Division finest = divisions.of(
                 fragment,
                 partsOfJob.orElse(own),
                 Stream.concat(cohort.stream(), screen.cohort().stream()).toList());
         GateProbe.Reach reach = GateProbe.reachOf(fragment).orElse(GateProbe.Reach.COHORT);
-        Division division = reach == GateProbe.Reach.JOB ? finest : divisionOf(fragment, own, cohort);
+        Division division = reach == GateProbe.Reach.JOB ? finest : divisions.of(fragment, own, cohort);
         for (Division each : List.of(finest, division)) {
-            Optional<PartTally.Thin> small = censusOf(each).thin().filter(thin -> isDenied(each, thin));
+            Optional<PartTally.Thin> small = divisions.tooSmallIn(each);
             if (small.isPresent()) {
                 return Optional.of(small.get().isOfNewRows() ? Refusal.SMALL_BATCH : Refusal.SMALL_SEGMENT);
             }
@@ -142,7 +180,7 @@ final class PartJudge {
         List<RecipeColumn> roots = Stream.concat(fragment.operands().stream(), filters.stream())
                 .flatMap(RecipeColumn::allOf)
                 .toList();
-        boolean isDivided = !isJudgedByGate || !division.parts().equals(Parts.ONE) || division.hasEarlierVersions();
+        boolean isDivided = division.isLinked() || !division.parts().equals(Parts.ONE) || division.hasEarlierVersions();
         List<RowExpr> steps = RowExpr.inputsFirst(fragment.roots());
         boolean isElsewhere =
                 fragment.cohort().leavesOut(division.table().holding().site());
@@ -173,10 +211,12 @@ final class PartJudge {
         List<RowExpr> ofCurves = tests.stream()
                 .filter(test -> !onlyLooks && grouping.isOfCurve(test))
                 .toList();
-        Sum testsAlone = new Sum(position, GateProbe.is(fragment), List.of(), List.of(), tests, ofCurves);
+        workspace.take(BYTES_OF_A_QUESTION * (1L + tests.size()));
+        Sum testsAlone =
+                new Sum(position, GateProbe.is(fragment), thinSets.searchIn(division), List.of(), tests, ofCurves);
         if (reach == GateProbe.Reach.JOB) {
             // What is chance in each small part may be none in all of them together.
-            sums.computeIfAbsent(divisionOf(fragment, own, cohort), _ -> new ArrayList<>())
+            sums.computeIfAbsent(divisions.of(fragment, own, cohort), _ -> new ArrayList<>())
                     .add(testsAlone);
         } else if (!isDivided
                 && ((GateProbe.is(fragment) && reach == GateProbe.Reach.COHORT)
@@ -184,10 +224,12 @@ final class PartJudge {
             sums.computeIfAbsent(division, _ -> new ArrayList<>()).add(testsAlone);
             return Optional.empty();
         }
-        Set<SummedSet> sets = summed.behind(released);
-        if (!onlyCounts) {
-            sets.addAll(summed.gapsBeneath(roots));
-        }
+        BiConsumer<Boolean, Consumer<SummedSet>> forEachSet = (onlyBins, action) -> {
+            summed.forEachBehind(released, onlyBins, workspace, action);
+            if (!onlyCounts) {
+                summed.gapsBeneath(roots).forEach(action);
+            }
+        };
         // No difference of two extremes gives a sum, so their edges matter only if a probe asks about them.
         List<Split> splits = screen.splits()
                 .filter(_ -> !(fragment instanceof Fragment.Extremes) || reach != GateProbe.Reach.COHORT)
@@ -197,18 +239,26 @@ final class PartJudge {
                 RowExpr.inputsFirst(splits.stream().map(Split::variable).toList()))) {
             return Optional.of(Refusal.TOO_LARGE);
         }
-        if (cannotBeRead(steps)
-                && sets.removeIf(
-                        set -> cannotBeRead(RowExpr.inputsFirst(set.recipes().toList())))
-                && isDivided) {
-            return Optional.of(Refusal.TOO_LARGE);
+        workspace.take((long) BYTES_OF_A_QUESTION * splits.size());
+        boolean isLong = cannotBeRead(steps);
+        Predicate<SummedSet> isTooLong =
+                set -> isLong && cannotBeRead(RowExpr.inputsFirst(set.recipes().toList()));
+        if (isLong && isDivided) {
+            AtomicBoolean found = new AtomicBoolean();
+            forEachSet.accept(false, set -> found.set(found.get() || isTooLong.test(set)));
+            if (found.get()) {
+                return Optional.of(Refusal.TOO_LARGE);
+            }
         }
         for (Division each : onlyCounts ? division.forCounts() : List.of(division)) {
-            List<SummedSet> counted = sets.stream()
-                    .filter(set -> lowestRowOf(set, each) < each.table().rows())
-                    .toList();
+            ThinSets.Search search = thinSets.searchIn(each);
+            forEachSet.accept(!isDivided, set -> {
+                if (lowestRowOf(set, each) < each.table().rows() && !isTooLong.test(set)) {
+                    search.add(set);
+                }
+            });
             sums.computeIfAbsent(each, _ -> new ArrayList<>())
-                    .add(new Sum(position, GateProbe.is(fragment), counted, splits, tests, ofCurves));
+                    .add(new Sum(position, GateProbe.is(fragment), search, splits, tests, ofCurves));
         }
         return Optional.empty();
     }
@@ -224,39 +274,40 @@ final class PartJudge {
                                         .isPresent());
     }
 
+    private Map<SummedSet, PartTally.Thin> thinAmong(Division division, Set<SummedSet> sets) {
+        int partsHeld = divisions.partsHeldIn(division);
+        return counts.apply(division.table())
+                .thinAmong(sets, set -> lowestRowOf(set, division), division, rules, partsHeld);
+    }
+
     private void refuseThin(Division division, List<Sum> sums, List<Verdict> verdicts) {
-        Map<SummedSet, Long> sets = new LinkedHashMap<>();
-        sums.forEach(sum -> sum.sets.forEach(set -> sets.put(set, lowestRowOf(set, division))));
         PartCounts known = counts.apply(division.table());
-        int partsHeld = censusOf(division.ofAllParts()).partsHeld();
-        Map<SummedSet, PartTally.Thin> thin = known.thinAmong(sets, division, rules, partsHeld);
+        int partsHeld = divisions.partsHeldIn(division);
         Map<Split, PartTally.Thin> refused = known.refusedAmong(
                 sums.stream().flatMap(sum -> sum.splits.stream()).collect(Collectors.toSet()),
                 division,
                 rules.threshold(),
                 partsHeld);
         List<Sum> passed = sums.stream()
-                .filter(sum -> sum.sets.stream().noneMatch(thin::containsKey)
-                        && sum.splits.stream().noneMatch(refused::containsKey))
+                .filter(sum ->
+                        sum.sets.firstThin().isEmpty() && sum.splits.stream().noneMatch(refused::containsKey))
                 .toList();
         Division plain = division.plain();
         Supplier<Coincidences> search =
-                () -> new Coincidences(plain, columns.groupingsOf(division.table()), rules.threshold(), partsHeld);
+                () -> known.coincidences(plain, columns.groupingsOf(division.table()), rules.threshold(), partsHeld);
         Map<RowExpr, PartTally.Thin> near = known.coincidingAmong(
                 passed.stream().flatMap(sum -> sum.tests.stream()).collect(Collectors.toSet()),
                 plain,
-                segments,
                 rules.threshold(),
                 search);
         Map<RowExpr, PartTally.Thin> nearOperands = known.nearTheirOperands(
                 passed.stream().flatMap(sum -> sum.ofCurves.stream()).collect(Collectors.toSet()),
                 plain,
-                segments,
                 rules.threshold(),
                 search);
         Set<String> places = new TreeSet<>();
         for (Sum sum : sums) {
-            Optional<PartTally.Thin> ofSet = firstAmong(sum.sets, thin);
+            Optional<PartTally.Thin> ofSet = sum.sets.firstThin();
             Refusal undivided = ofSet.isPresent() ? Refusal.NEARLY_CONSTANT : Refusal.CLOSE_BINS;
             ofSet.or(() -> firstAmong(sum.splits, refused))
                     .or(() -> firstAmong(sum.tests, near))
@@ -288,12 +339,12 @@ final class PartJudge {
      * The gate has judged all the rows of an uncut cohort together. But it takes the zeros outside a bin for values, and so
      * misses an amount that is the same in all but a few of the bin's rows.
      */
-    private long lowestRowOf(SummedSet set, Division division) {
+    private static long lowestRowOf(SummedSet set, Division division) {
         boolean isAmountInBin = set.summed().isPresent()
                 && set.nonZero().size() <= 1
                 && set.recipes().anyMatch(recipe -> StoredColumn.of(recipe).isEmpty());
         if (isAmountInBin
-                || !isJudgedByGate
+                || division.isLinked()
                 || !division.rewritten().isEmpty()
                 || !division.parts().equals(Parts.ONE)) {
             return 0;
@@ -301,52 +352,6 @@ final class PartJudge {
         return division.batches().isEmpty()
                 ? division.table().rows()
                 : division.batches().getFirst();
-    }
-
-    /** Jobs can piece X'X together, so all the columns of these borrowers count, whichever of them this job reads. */
-    private PartCounts.Census censusOf(Division division) {
-        return censuses.computeIfAbsent(division, _ -> {
-            int columns = segments.beside(division.table().holding().dataset()).stream()
-                    .mapToInt(holding -> holding.schema().size())
-                    .sum();
-            PartCounts.Census census = counts.apply(division.table()).census(division, rules.leastPart(columns));
-            census.thin()
-                    .filter(thin -> isDenied(division, thin))
-                    .ifPresent(thin -> LOG.info(
-                            "A job is denied, since a part needs {} rows, and there are fewer among {}",
-                            rules.leastPart(columns),
-                            division.placeOf(thin)));
-            return census;
-        });
-    }
-
-    /** A whole table needs only the threshold. */
-    private static boolean isDenied(Division division, PartTally.Thin thin) {
-        return thin.isOfNewRows() || !division.parts().equals(Parts.ONE);
-    }
-
-    private Division divisionOf(Fragment fragment, Parts parts, Collection<RowExpr> cohort) {
-        DatasetName base = fragment.cohort().base();
-        Table table = snapshot.tables().get(base);
-        SortedMap<DatasetName, RowHistory> histories = new TreeMap<>();
-        Stream.concat(Stream.of(base), RowExpr.datasetsOf(fragment.roots()).stream())
-                .forEach(dataset ->
-                        histories.put(dataset, snapshot.tables().get(dataset).history()));
-        NavigableSet<Long> batches = histories.values().stream()
-                .flatMap(history -> history.batches().stream())
-                .filter(row -> row > 0)
-                .collect(Collectors.toCollection(TreeSet::new));
-        histories.values().removeIf(history -> history.witnesses().isEmpty());
-        Set<DatasetName> beside =
-                segments.beside(base).stream().map(Holding::dataset).collect(Collectors.toSet());
-        Parts own = parts.within(beside);
-        Parts all = own.starts().isEmpty() ? own : own.and(allSegments.computeIfAbsent(base, segments::allBeside));
-        SummedSet taken = SummedSet.where(cohort.stream()
-                .filter(filter -> beside.containsAll(filter.datasets()))
-                .collect(Collectors.toSet()));
-        return counts.apply(table)
-                .endingWithCohort(new Division(
-                        snapshot, table, own, all, taken, table.rows(), batches, List.copyOf(histories.keySet())));
     }
 
     /** A plan may make a filter of a bin or a label. That cuts no segments, even where it happens to follow them. */

@@ -137,7 +137,7 @@ class PeopleRuleTest {
         RowExpr x = RowExpr.source(BUREAU, rows.tables().get(BUREAU).cols()).select(0);
         Work work = new Work(List.of(new Fragment.Sums(Cohort.allOf(BUREAU), terms.apply(x))), Set.of());
         try (Evaluator evaluator = new Evaluator(1, 1 << 26, root.resolve("spill"))) {
-            return new PartRule()
+            return new PartRule(new PolicyChecks(evaluator.workMemory()))
                     .applyTo(
                             evaluator.evaluate(
                                     new AttemptId(new JobId("job"), 1), new AnalystId("ann"), rows, 50, work),
