@@ -27,6 +27,8 @@ The test now asserts that the result is within its estimated error, and that `d`
 
 **Measured.** The fuzzer's new `--digits` has scripts print what they wrote, and holds each digit and bound against extended precision or NumPy.
 
-Of 600 `scripts`, 523 completed, and none showed a wrong digit. Twenty showed a number as in doubt.
+With the perturbed runs alone, none of 600 `scripts` showed a wrong digit, and I took that for enough. But 4 of 300 `ties` did: all runs passed a pole or a jump on one side, as in `is.infinite(log(abs(gap)))`.
+Outputs are guarded from that by their kinks, so a printed number's radius now covers its kink too. A kink that takes digits from a number which had nine leads to the same narrower replays as a refusal.
+Then none of 400 `ties` showed a wrong digit.
 
 **Tests.** `PrintedDigitsTest`, and `test_every_digit_that_a_script_prints_is_right`.

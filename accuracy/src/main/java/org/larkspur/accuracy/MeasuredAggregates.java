@@ -82,6 +82,10 @@ public final class MeasuredAggregates {
     /** Asks them whether each aggregate stays within its claim, wherever in their ranges its central values lie. */
     public boolean areConfirmed(ClaimedRanges claims) throws InterruptedException {
         return !claims.mayHaveLostARange()
-                && verification.refusedAmong(claims).filter(Set::isEmpty).isPresent();
+                && verification
+                        .proof()
+                        .refusedAmong(claims)
+                        .filter(Set::isEmpty)
+                        .isPresent();
     }
 }

@@ -108,10 +108,46 @@ final class PrintedRadii {
                                                         .strip()));
     }
 
+    /**
+     * The result, with radii that also cover the kinks of its replay. The sites tell no width, so a count on which the runs differ
+     * keeps their bound.
+     */
+    static Progress.Finished withKinks(Progress.Finished measured, Progress.Finished replay) {
+        List<PrintedLine> lines = new ArrayList<>();
+        for (int at = 0; at < measured.lines().size(); at++) {
+            PrintedLine own = measured.lines().get(at);
+            List<Piece> pieces = new ArrayList<>(own.pieces());
+            for (int i = 0; i < pieces.size(); i++) {
+                if (pieces.get(i) instanceof Figure ours
+                        && replay.lines().get(at).pieces().get(i) instanceof Figure ranged
+                        && !ShownDigits.isCount(ours.value(), ours.radius())) {
+                    pieces.set(i, atLeast(ours, ranged.radius()));
+                }
+            }
+            lines.add(new PrintedLine(pieces, own.line(), own.turn(), own.isInDoubt()));
+        }
+        return new Progress.Finished(measured.outputs(), lines);
+    }
+
+    /** Whether a kink in the replay takes digits from a number that has nine by the runs. Narrower ranges may give them back. */
+    static boolean losesDigitsTo(Progress.Finished measured, Progress.Finished replay) {
+        List<Figure> before = figuresOf(measured);
+        List<Figure> after = figuresOf(withKinks(measured, replay));
+        return IntStream.range(0, before.size())
+                .anyMatch(i -> hasNineDigits(before.get(i)) && !hasNineDigits(after.get(i)));
+    }
+
+    private static boolean hasNineDigits(Figure figure) {
+        return figure.radius() <= Drift.PLAIN_ROUNDING * Math.abs(figure.value());
+    }
+
+    private static List<Figure> figuresOf(Progress.Finished result) {
+        return result.lines().stream().flatMap(line -> line.figures().stream()).toList();
+    }
+
     /** How many of the printed counts and truth values may be others. */
     static long openCounts(Progress.Finished result) {
-        return result.lines().stream()
-                .flatMap(line -> line.figures().stream())
+        return figuresOf(result).stream()
                 .filter(figure -> ShownDigits.isCount(figure.value(), figure.radius()))
                 .count();
     }

@@ -1,21 +1,18 @@
 package org.larkspur.accuracy;
 
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.larkspur.accuracy.ranges.AggregateHistory;
 import org.larkspur.accuracy.ranges.AnswerStore;
 import org.larkspur.accuracy.ranges.Assumptions;
-import org.larkspur.accuracy.ranges.ClaimedRanges;
 import org.larkspur.accuracy.ranges.MeasuredRanges;
 import org.larkspur.accuracy.ranges.MeasuredRanges.Finding;
 import org.larkspur.accuracy.ranges.RoundedCells;
@@ -43,8 +40,6 @@ import org.larkspur.planner.Reply;
  * result that the runs have refused by bad luck is returned, if the ranges prove it.
  */
 final class RangeVerification {
-    private static final int TRIES_AT_A_PROOF = 6;
-
     private final Function<Rounding, PlannedRun> start;
     private final ReplySource source;
     private final AggregateHistory history;
@@ -55,6 +50,10 @@ final class RangeVerification {
     private List<Fork> forks = List.of();
 
     private Operands operands = new Operands();
+
+    /** The result that is under review, as the perturbed runs have measured it. */
+    private Progress.Finished reviewed = new Progress.Finished(List.of(), List.of());
+
     private boolean leftAHazardUnchecked;
     private List<WholeSum> wholeSums = List.of();
 
@@ -82,17 +81,18 @@ final class RangeVerification {
         }
     }
 
-    /** What came of a replay and its checks. */
+    /**
+     * What came of a replay and its checks.
+     *
+     * @param result empty if there is a refusal
+     */
     private record Outcome(
             Optional<LarkspurException> refusal,
+            Optional<Progress.Finished> result,
             List<Fork> forks,
             List<WholeSum> wholeSums,
             Set<Lineage> confirmed,
             Set<Lineage> refuted) {
-        boolean isInDoubt() {
-            return refusal.isPresent() || !forks.isEmpty();
-        }
-
         Outcome after(Outcome narrower) {
             return refusal.isPresent() || narrower.refusal.isEmpty() ? narrower : this;
         }
@@ -132,18 +132,18 @@ final class RangeVerification {
     /** The verdict on the runs that were started last, unless the ranges refute it, or prove the result after all. */
     BothArms.Path review(AccuracyVerdict verdict, double tolerance) throws InterruptedException {
         leftAHazardUnchecked = false;
-        AccuracyVerdict reviewed = verdict instanceof AccuracyVerdict.Vouched
-                ? objection(tolerance).orElse(verdict)
-                : verdict;
+        AccuracyVerdict checked =
+                verdict instanceof AccuracyVerdict.Vouched measured ? replayed(measured, tolerance) : verdict;
         Optional<AccuracyVerdict.Vouched> proof = Optional.empty();
-        if (reviewed instanceof AccuracyVerdict.Unstable(LarkspurException refusal, boolean _)) {
-            proof = proof(tolerance, (claims, _) -> !OutputCounts.isRefusal(refusal) || claims.hasExactWholeCells());
-        } else if (reviewed instanceof AccuracyVerdict.Vouched vouched && forks.isEmpty()) {
-            reviewed = withProvenCounts(vouched, tolerance);
+        if (checked instanceof AccuracyVerdict.Unstable(LarkspurException refusal, boolean _)) {
+            proof = proof().tried(
+                            tolerance, (claims, _) -> !OutputCounts.isRefusal(refusal) || claims.hasExactWholeCells());
+        } else if (checked instanceof AccuracyVerdict.Vouched vouched && forks.isEmpty()) {
+            checked = withProvenCounts(vouched, tolerance);
         }
         MemoryAccount.current().hold(this, 0);
         return new BothArms.Path(
-                proof.isPresent() ? proof.get() : reviewed, forks, operands, own.reordered(), proof.isPresent());
+                proof.isPresent() ? proof.get() : checked, forks, operands, own.reordered(), proof.isPresent());
     }
 
     /** The runs also disagree on a printed count that is exact, if it is of the rows that lie on an exact mean. */
@@ -155,7 +155,7 @@ final class RangeVerification {
         }
         Operands ofMeasured = operands;
         Optional<AccuracyVerdict.Vouched> proof =
-                proof(tolerance, (_, result) -> forks.isEmpty() && PrintedRadii.openCounts(result) < open);
+                proof().tried(tolerance, (_, result) -> forks.isEmpty() && PrintedRadii.openCounts(result) < open);
         forks = List.of();
         operands = ofMeasured;
         return proof.map(proven -> new AccuracyVerdict.Vouched(proven.result(), measured.estimatedErrors()))
@@ -205,15 +205,28 @@ final class RangeVerification {
         return measured(tolerance, Assumptions.FIRST.withKinksIn(RoundedCells.ALL), _ -> Finding.NOT_YET_ASKED);
     }
 
-    private Optional<AccuracyVerdict> objection(double tolerance) throws InterruptedException {
+    private AccuracyVerdict replayed(AccuracyVerdict.Vouched measured, double tolerance) throws InterruptedException {
+        reviewed = measured.result();
         try {
-            Optional<AccuracyVerdict> refutation = refutation(tolerance);
-            return refutation.isEmpty() && leftAHazardUnchecked && !runsStoodInForTheSites()
-                    ? Optional.of(new AccuracyVerdict.Unchecked(uncheckedRecipe(LarkspurException.NO_LINE)))
-                    : refutation;
+            Outcome outcome = narrowest(tolerance);
+            if (outcome.refusal().isPresent()) {
+                return new AccuracyVerdict.Unstable(outcome.refusal().get(), own.reordered());
+            }
+            return leftAHazardUnchecked && !runsStoodInForTheSites()
+                    ? new AccuracyVerdict.Unchecked(uncheckedRecipe(LarkspurException.NO_LINE))
+                    : new AccuracyVerdict.Vouched(
+                            PrintedRadii.withKinks(reviewed, outcome.result().orElseThrow()),
+                            measured.estimatedErrors());
         } catch (UnfinishedReplay unfinished) {
-            return Optional.of(new AccuracyVerdict.Unchecked(unfinished.reason()));
+            return new AccuracyVerdict.Unchecked(unfinished.reason());
         }
+    }
+
+    private boolean isInDoubt(Outcome outcome) {
+        return !outcome.forks().isEmpty()
+                || outcome.result()
+                        .map(replay -> PrintedRadii.losesDigitsTo(reviewed, replay))
+                        .orElse(true);
     }
 
     /** Amplified runs do, if they move each whole sum that the sites do not confirm. Those that start from now on will. */
@@ -240,34 +253,34 @@ final class RangeVerification {
                 line);
     }
 
-    /** A refusal or a fork stands unless a replay with narrower ranges gets to the end without one. */
-    private Optional<AccuracyVerdict> refutation(double tolerance) throws InterruptedException, UnfinishedReplay {
+    /** A refusal, a fork or a printed kink stands unless a replay with narrower ranges gets to the end without one. */
+    private Outcome narrowest(double tolerance) throws InterruptedException, UnfinishedReplay {
         Outcome outcome = tried(tolerance, Assumptions.FIRST);
-        if (!outcome.isInDoubt() && !outcome.wholeSums().isEmpty() && magnifiesWholeSums(tolerance)) {
+        if (!isInDoubt(outcome) && !outcome.wholeSums().isEmpty() && magnifiesWholeSums(tolerance)) {
             RoundedCells inexact = new WholeSumChecks(sites()).bySum(outcome.wholeSums());
             if (!inexact.isEmpty()) {
                 outcome = tried(tolerance, Assumptions.FIRST.withKinksIn(inexact));
             }
         }
-        if (outcome.isInDoubt()) {
+        if (isInDoubt(outcome)) {
             RoundedCells inexact = outcome.wholeSums().isEmpty() ? RoundedCells.ALL : roundedWholeSums(tolerance);
             Assumptions narrower = Assumptions.FIRST.withKinksIn(inexact).relatingErrors();
             outcome = outcome.after(tried(tolerance, narrower.after(outcome.confirmed(), outcome.refuted())));
-            if (outcome.isInDoubt() && !outcome.refuted().isEmpty()) {
+            if (isInDoubt(outcome) && !outcome.refuted().isEmpty()) {
                 outcome = outcome.after(
                         tried(tolerance, narrower.allowingSmallKinks().after(outcome.confirmed(), outcome.refuted())));
             }
         }
         forks = outcome.forks();
         wholeSums = outcome.wholeSums();
-        return outcome.refusal().map(failure -> new AccuracyVerdict.Unstable(failure, own.reordered()));
+        return outcome;
     }
 
     /** Whether it would matter if the sums that came out whole were not exact. No site is asked. */
     private boolean magnifiesWholeSums(double tolerance) throws InterruptedException, UnfinishedReplay {
         try {
-            replay(withKinkedWholeSums(tolerance));
-            return !forks.isEmpty();
+            Progress.Finished kinked = replay(withKinkedWholeSums(tolerance));
+            return !forks.isEmpty() || PrintedRadii.losesDigitsTo(reviewed, kinked);
         } catch (LarkspurException failure) {
             LarkspurException _ = ifRounding(failure);
             return true;
@@ -277,7 +290,7 @@ final class RangeVerification {
     /** If a kink that the sites have found reaches no output, its like in a later turn of the same loop still may. */
     private Outcome tried(double tolerance, Assumptions assumptions) throws InterruptedException, UnfinishedReplay {
         Outcome outcome = triedOnce(tolerance, assumptions);
-        return outcome.isInDoubt() || assumptions.refuted().containsAll(outcome.refuted())
+        return isInDoubt(outcome) || assumptions.refuted().containsAll(outcome.refuted())
                 ? outcome
                 : triedOnce(tolerance, assumptions.after(outcome.confirmed(), outcome.refuted()));
     }
@@ -288,7 +301,7 @@ final class RangeVerification {
         Set<Lineage> refuted = Set.of();
         MeasuredRanges last = hopeful;
         try {
-            replay(hopeful);
+            Progress.Finished result = replay(hopeful);
             List<WantedCheck> wanted = hopeful.wanted();
             Map<Lineage, Reply> replies = sites().ask(wanted);
             refuted = withFinding(Finding.REFUTED, wanted, replies);
@@ -298,16 +311,17 @@ final class RangeVerification {
             confirmed.removeAll(unknown);
             if (!refuted.isEmpty() || !unknown.isEmpty()) {
                 last = measured(tolerance, assumptions, check -> SiteChecks.findingOf(replies.get(check)));
-                replay(last);
+                result = replay(last);
             }
             leftAHazardUnchecked |= last.leftAHazardUnchecked();
-            return new Outcome(Optional.empty(), forks, hopeful.wholeSums(), confirmed, refuted);
+            return new Outcome(Optional.empty(), Optional.of(result), forks, hopeful.wholeSums(), confirmed, refuted);
         } catch (LarkspurException failure) {
             LarkspurException decided = ifRounding(failure);
             LarkspurException reason = last.uncheckedLine().isPresent()
                     ? uncheckedRecipe(last.uncheckedLine().getAsInt())
                     : decided;
-            return new Outcome(Optional.of(reason), List.of(), hopeful.wholeSums(), confirmed, refuted);
+            return new Outcome(
+                    Optional.of(reason), Optional.empty(), List.of(), hopeful.wholeSums(), confirmed, refuted);
         }
     }
 
@@ -337,57 +351,11 @@ final class RangeVerification {
                 .collect(Collectors.toSet());
     }
 
-    /** @param serves whether the ranges of a replay are narrow enough that the sites should be asked to confirm them */
-    private Optional<AccuracyVerdict.Vouched> proof(
-            double tolerance, BiPredicate<ClaimedRanges, Progress.Finished> serves) throws InterruptedException {
-        Map<Lineage, Integer> levels = new HashMap<>();
-        for (int tries = 0; tries < TRIES_AT_A_PROOF; tries++) {
-            ClaimedRanges claims = new ClaimedRanges(history, tolerance, Map.copyOf(levels));
-            Progress.Finished result;
-            try {
-                result = replay(claims);
-            } catch (UnfinishedReplay _) {
-                return Optional.empty();
-            } catch (LarkspurException failure) {
-                LarkspurException _ = ifRounding(failure);
-                return Optional.empty();
-            }
-            if (claims.mayHaveLostARange() || !serves.test(claims, result)) {
-                return Optional.empty();
-            }
-            Optional<Set<Lineage>> refused = refusedAmong(claims);
-            if (refused.isEmpty()) {
-                return Optional.empty();
-            }
-            Set<Lineage> failed = refused.get();
-            if (failed.isEmpty()) {
-                return Optional.of(new AccuracyVerdict.Vouched(result, claims.errors()));
-            }
-            failed.forEach(aggregate -> levels.merge(aggregate, 1, Integer::sum));
-            if (Collections.max(levels.values()) > ClaimedRanges.WIDEST_LEVEL) {
-                break;
-            }
-        }
-        return Optional.empty();
+    RangeProof proof() {
+        return new RangeProof(history, this::replay, sites());
     }
 
-    /** The aggregates whose claims the sites do not confirm. Empty if they could not be asked of one. */
-    Optional<Set<Lineage>> refusedAmong(ClaimedRanges claims) throws InterruptedException {
-        Map<Lineage, Reply> replies = sites().ask(claims.wanted());
-        Set<Lineage> failed = new HashSet<>();
-        for (WantedCheck one : claims.wanted()) {
-            Reply reply = replies.get(one.check().lineage());
-            if (SiteChecks.findingOf(reply) == Finding.UNKNOWN) {
-                return Optional.empty();
-            } else if (!(reply instanceof Reply.Value(Matrix cells, Optional<Matrix> _)
-                    && claims.agrees(one.check(), cells))) {
-                failed.add(one.check().fragment().lineage());
-            }
-        }
-        return Optional.of(failed);
-    }
-
-    private static LarkspurException ifRounding(LarkspurException failure) {
+    static LarkspurException ifRounding(LarkspurException failure) {
         if (failure.code() != ErrorCode.NUMERICALLY_UNSTABLE) {
             throw failure;
         }

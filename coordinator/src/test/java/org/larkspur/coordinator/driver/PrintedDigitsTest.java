@@ -70,6 +70,7 @@ class PrintedDigitsTest {
                 "print(d + 1e-16)",
                 "print(sign(d))",
                 "print(d > 0)",
+                "print(1 + (d == 2 ^ (-51) * 5))",
                 "print(sum(score > 0.7))",
                 "print(as.integer(sum(score > 0.7))); print(sum(usd ^ 4))",
                 "print('%d', as.integer(sum(score > 0.7)))",

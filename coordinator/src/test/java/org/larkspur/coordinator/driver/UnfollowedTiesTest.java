@@ -14,7 +14,6 @@ import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.testing.KnownIssue;
 
 /**
  * The check does not follow every rounding of these scripts. Each must be refused, or give the answer of exact arithmetic or that

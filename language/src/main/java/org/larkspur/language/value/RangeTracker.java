@@ -408,11 +408,15 @@ public final class RangeTracker {
         return node.track != null && node.track.hasLooseZero;
     }
 
-    /** How far from the cell the exact value may be. It is zero unless the ranges are those of a proof. */
-    double provenRadius(Lazy<Matrix> node, int cell) {
-        return observer.proves() && node.track != null && node.track.ranges != null
-                ? node.track.ranges.full().get(cell).radiusAbout(node.value.values()[cell])
-                : 0;
+    /** Of the cell's full range in a proof, and else of its kink, since the perturbed runs measure the rest. */
+    double radiusOf(Lazy<Matrix> node, int cell) {
+        if (node.track == null || node.track.ranges == null) {
+            return 0;
+        }
+        RangedMatrix ranges = node.track.ranges;
+        return (observer.proves() ? ranges.full() : ranges.kink())
+                .get(cell)
+                .radiusAbout(node.value.values()[cell]);
     }
 
     static long originOf(Lazy<?> node) {
