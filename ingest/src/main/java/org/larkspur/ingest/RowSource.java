@@ -25,8 +25,12 @@ public interface RowSource {
         return true;
     }
 
-    /** By column, for those whose cells or format name one. */
-    default Map<String, String> currencies() throws IOException {
+    /**
+     * The units of its columns, as {@link org.larkspur.algebra.catalog.Currencies} compares them.
+     *
+     * @param ofSite the site's currency, or empty if it states none
+     */
+    default Map<String, String> currencies(String ofSite) throws IOException {
         return Map.of();
     }
 
@@ -42,6 +46,9 @@ public interface RowSource {
     default Map<String, Set<String>> absentRareValues() {
         return Map.of();
     }
+
+    /** @throws ImportException if it has {@link PossibleDates} whose kind neither a schema nor an earlier version has settled */
+    default void requireKinds() throws IOException {}
 
     void sendTo(Sink sink) throws IOException;
 

@@ -78,19 +78,10 @@ class RecordedByTheFormatTest {
      */
     @ParameterizedTest
     @ValueSource(strings = {"pandas-sliced.parquet", "pandas-sorted.parquet"})
-    void keysThatPandasNotedAsARangeAreRefused(String name) throws IOException {
+    void aRangeThatPandasNotedIsNoKey(String name) throws IOException {
         Files.copy(Path.of("src/test/resources/parquet", name), folder.resolve("loans.parquet"));
-        assertThatThrownBy(() -> Export.in(folder)).hasMessageContainingAll("keys are not stored", "index=True");
-    }
-
-    @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            value = {"null | 7 x", "\"key\" | 7 x, 1 AS key"})
-    void aRangeWithoutANameOrBesideAStoredKeyIsNoObstacle(String name, String columns) throws Exception {
-        parquet(folder.resolve("loans.parquet"), "SELECT " + columns, """
-                , KV_METADATA {pandas: '{"index_columns": [{"kind": "range", "name": %s, "start": 0, "stop": 1, "step": 1}]}'}""".formatted(name));
-        assertThat(Export.in(folder).column(0)).containsExactly(7.0);
+        assertThat(SourceFiles.open(Export.sourceIn(folder), SchemaFile.NONE).hasKeys())
+                .isFalse();
     }
 
     @Test
@@ -99,7 +90,7 @@ class RecordedByTheFormatTest {
                 write(folder.resolve("loans/part-1.csv"), "key,delay\n1,\n").getParent();
         Files.copy(Path.of("src/test/resources/parquet/pandas-durations.parquet"), parts.resolve("part-2.parquet"));
         assertThat(Export.in(folder).rows()).hasSizeGreaterThan(1).containsEntry(1L, List.of(Double.NaN));
-        assertThat(SourceFiles.open(parts, SchemaFile.NONE).currencies()).containsEntry("delay", "elapsed days");
+        assertThat(SourceFiles.open(parts, SchemaFile.NONE).currencies("")).containsEntry("delay", "elapsed days");
     }
 
     @Test
@@ -125,10 +116,11 @@ class RecordedByTheFormatTest {
 
     /** By pyarrow. The nearest such float to 9999 is 10000. */
     @Test
-    void aFloatOf16BitsIsWhatWasWritten() throws IOException {
+    void aFloatOf16BitsIsReadAsItIsStored() throws IOException {
         Files.copy(Path.of("src/test/resources/parquet/pandas-halves.parquet"), folder.resolve("loans.parquet"));
         write(folder.resolve("loans.format.json"), "{\"missing\": [\"9999\"]}");
-        assertThat(Export.in(folder).column(0)).containsExactly(0.8, -12.34, 6e-8, 65504.0, Double.NaN, Double.NaN);
+        assertThat(Export.in(folder).column(0))
+                .containsExactly(0.7998046875, -12.34375, 0x1p-24, 65504.0, Double.NaN, Double.NaN);
     }
 
     @Test
