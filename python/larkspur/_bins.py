@@ -33,13 +33,13 @@ class Bin:
     def is_interval(self) -> bool:
         return self.lower < self.upper
 
+    @property
+    def is_one_level(self) -> bool:
+        return not self.is_interval and len(self.codes) + self.missing == 1
+
     def holds(self, values: Matrix) -> Any:
         within = ((values > self.lower) | (self.lower == -math.inf)) & (values <= self.upper)
         return within | np.isin(values, self.codes) | (np.isnan(values) & self.missing)
-
-    def overlaps(self, other: "Bin") -> bool:
-        numbers = max(self.lower, other.lower) < min(self.upper, other.upper)
-        return numbers or bool(set(self.codes) & set(other.codes)) or (self.missing and other.missing)
 
     def label(self, kind: str, levels: Mapping[float, str]) -> str:
         parts = [levels[code] for code in self.codes]
@@ -49,9 +49,6 @@ class Bin:
         return " | ".join(parts + [MISSING] * self.missing)
 
 
-ONLY_MISSING = Bin(missing=True)
-
-
 @dataclass(frozen=True)
 class Cell:
     """A bin with what the library found of it. bins.dml describes each part."""
@@ -59,28 +56,16 @@ class Cell:
     bin: Bin
     count: float
     events: float = 0
-    mode: float | None = None
-    pure: bool = False
     span: tuple[float, float] = (-math.inf, math.inf)
-    bulk: tuple[float, float] | None = None
-
-    @property
-    def least(self) -> float:
-        return max(self.bin.lower, self.span[0]) if self.mode is None or not self.pure else self.mode
-
-    @property
-    def most(self) -> float:
-        return min(self.bin.upper, self.span[1]) if self.mode is None or not self.pure else self.mode
 
 
 def listed_cells(lines: Matrix) -> list[Cell]:
     """Reads a table that has a line for each level of each bin."""
     cells = []
     for own in unstacked(lines).values():
-        lower, upper, missing, count, events, mode, pure, first, last, low, high, *_ = own[0].tolist()
+        lower, upper, missing, count, events, _, _, first, last, *_ = own[0].tolist()
         part = Bin(lower, upper, tuple(code for code in own[:, -1].tolist() if code >= 0), bool(missing))
-        bulk = (low, high) if low < high else None
-        cells.append(Cell(part, count, events, None if math.isnan(mode) else mode, bool(pure), (first, last), bulk))
+        cells.append(Cell(part, count, events, (first, last)))
     return cells
 
 
@@ -119,11 +104,19 @@ def bin_arguments(bins: Bins) -> dict[str, Any]:
     return {"bins": most_of(bins), "edges": _dml.numbers(edges_of(bins)) or None}
 
 
+def inner_edges(bins: Iterable[Bin]) -> list[float]:
+    return [part.lower for part in bins if part.is_interval][1:]
+
+
+def listed(edges: Iterable[float]) -> str:
+    return ", ".join(repr(float(edge)).removesuffix(".0") for edge in sorted(edges))
+
+
 def warn_if_moved(bins: Bins, found: Iterable[Bin]) -> None:
-    possible = np.array([part.lower for part in found if part.is_interval][1:])
-    nearest = {edge: possible[abs(possible - edge).argmin()] for edge in edges_of(bins) if possible.size}
-    if moved := [f"{edge:.15g} to {other:.15g}" for edge, other in nearest.items() if other != edge]:
-        _arguments.warn(f"edges were moved to those of the column's finest bins: {', '.join(moved)}")
+    wanted, possible = set(edges_of(bins)), inner_edges(found)
+    if possible and (moved := wanted.difference(possible)):
+        others = set(possible) - wanted or {possible[np.abs(np.subtract(possible, edge)).argmin()] for edge in moved}
+        _arguments.warn(f"edges were moved to those of the column's finest bins: {listed(moved)} to {listed(others)}")
 
 
 def _any_level(values: str, part: Bin) -> str:

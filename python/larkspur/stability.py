@@ -1,16 +1,16 @@
 """The population stability index. `psi` is a method of `Client`."""
 
-from dataclasses import dataclass
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _arguments, errors
-from ._bins import ONLY_MISSING, Bin, Bins, bin_arguments, listed_cells, warn_if_moved
-from ._comparison import Cohort, hidden_shift, shift_within_cells, terms
-from ._faults import IF_DERIVED
+from . import errors
+from ._bins import Bin, Bins, Cell, bin_arguments, edges_of, inner_edges, listed, listed_cells
 from ._labels import Matrix
-from ._library import Call, unpacked, unstacked
+from ._library import Call, unpacked
 from ._selection import Selection, Variable
 from ._snapshot import Snapshot, restarting
 from .job import Result
@@ -19,10 +19,7 @@ from .summaries import bin_table
 if TYPE_CHECKING:
     from .client import Client
 
-NO_SHIFT = 0.1
-"""An index under this is usually read as no shift."""
-
-REMEDY = f"Widen the cohorts, or number a few classes of your own in an expression, as in '(x > 100) + (x > 1000)'. {IF_DERIVED}"
+WIDEN = "widen the cohorts, or leave out the smallest lender"
 
 
 @dataclass(frozen=True, repr=False)
@@ -75,59 +72,51 @@ def cohorts(
 
 def compare(result: Result, variable: Variable, bins: Bins) -> Stability:
     """Reads what psi.dml wrote."""
-    if not np.array_equal(bins, 1):
-        tables = (map(listed_cells, unstacked(unpacked(result[name])).values()) for name in ("partitions", "makeup"))
-        _require_resolution(list(map(Cohort, *tables)), *_counted(result["shared"]))
-    merged, counts = _counted(result["bins"])
-    warn_if_moved(bins, merged)
-    before, after = counts
-    expected, actual = counts / counts.sum(axis=1, keepdims=True)
-    parts = terms(counts, counts.sum(axis=1))
+    cells = listed_cells(unpacked(result["bins"]))
+    counts = np.array([(cell.count, cell.events) for cell in cells]).T
+    expected, actual = shares = counts / counts.sum(axis=1, keepdims=True)
+    with np.errstate(divide="ignore"):
+        terms = (actual - expected) * np.log(actual / expected)
+    index, wide = float(terms.sum()), result["too wide"].ravel()
+    edges = sorted(edges_of(bins))
+    if refused := [edge for edge in edges if any(cell.span[0] < edge < cell.span[1] for cell in cells if cell.bin.is_interval)]:
+        raise errors.TooFewRows(
+            f"the sites cannot count both cohorts of '{variable.name}' at {listed(refused)}",
+            _remedy([cell.bin for cell in listed_cells(unpacked(result["nearest"]))]),
+        )
+    parts = _at_edges(cells, edges)
+    # No finer bins could raise an infinite index.
+    if wide.any() and index < math.inf:
+        raise _too_wide(variable, parts, shares.max(axis=0) * wide, index)
     frame = {
-        "expected_count": before.astype(int),
-        "actual_count": after.astype(int),
+        "expected_count": counts[0].astype(int),
+        "actual_count": counts[1].astype(int),
         "expected": expected,
         "actual": actual,
-        "psi": parts,
+        "psi": terms,
     }
-    return Stability(bin_table(variable, merged, frame), float(parts.sum()), float(expected.max()))
+    return Stability(bin_table(variable, parts, frame), index, float(expected.max()))
 
 
-def _counted(output: Matrix) -> tuple[list[Bin], Matrix]:
-    """The bins, and a row of counts for each cohort."""
-    cells = listed_cells(unpacked(output))
-    return [cell.bin for cell in cells], np.array([(cell.count, cell.events) for cell in cells]).T
+def _at_edges(cells: Sequence[Cell], edges: Sequence[float]) -> list[Bin]:
+    """Each edge becomes the wanted one that parts the same rows."""
+    parts = [cell.bin for cell in cells]
+    for at in range(1, sum(part.is_interval for part in parts) if edges else 0):
+        edge = next(edge for edge in edges if edge >= cells[at - 1].span[1])
+        parts[at - 1 : at + 1] = replace(parts[at - 1], upper=edge), replace(parts[at], lower=edge)
+    return parts
 
 
-def _require_resolution(compared: list[Cohort], shared: list[Bin], counts: Matrix) -> None:
-    """A small index must mean that the cohorts are alike, and not that their bins had to be merged."""
-    rows = counts.sum(axis=1)
-    index = terms(counts, rows).sum()
-    if np.isinf(index):
-        return
-    least = index + max(hidden_shift(compared, shared, counts), shift_within_cells(compared, shared, counts))
-    if least > max(2 * index, NO_SHIFT):
-        problem = "where the cohorts overlap, some lender has too few rows to count"
-        raise errors.TooFewRows(f"the index is {least:.2g} or more, but {problem}", REMEDY)
-    mixed = np.array([not _is_one_value(compared, part) for part in shared])
-    if index < NO_SHIFT and mixed.any() and sum(part != ONLY_MISSING for part in shared) == 1:
-        raise errors.TooFewRows("no two bins have 50 rows of both cohorts at every lender", REMEDY)
-    shares = (counts / rows[:, None]).min(axis=0)
-    if index < NO_SHIFT and any(share > 1 / 4 and _is_lopsided(compared, part) for part, share in zip(shared, shares)):
-        raise errors.TooFewRows("a large bin is nearly one value in one cohort, and cannot be divided in the other", REMEDY)
-    largest = shares[mixed].max(initial=0)
-    if largest > 2 / 3:
-        _arguments.warn(f"one bin holds {largest:.0%} of both cohorts or more, and the index shows no shift within it")
+def _too_wide(variable: Variable, parts: Sequence[Bin], shares: Matrix, index: float) -> errors.TooFewRows:
+    label, share = parts[shares.argmax()].label(variable.kind, variable.levels), shares.max()
+    fewer = f"To accept these levels, give bins={int(2 / share)}. Otherwise {WIDEN}."
+    return errors.TooFewRows(
+        f"the bin '{label}' of '{variable.name}' holds {share:.0%} of a cohort, and some lender has too few rows "
+        f"to divide it. The index is {index:.2g} or more",
+        fewer if variable.levels and len(parts) > 1 else _remedy(parts),
+    )
 
 
-def _is_lopsided(compared: list[Cohort], part: Bin) -> bool:
-    """The few other rows of the one cohort then hide however many the other has beside that value."""
-    cells = [cell for cohort in compared for cell in cohort.cells if cell.bin.overlaps(part)]
-    return len(cells) == 2 and sum(cell.mode is None for cell in cells) == 1
-
-
-def _is_one_value(compared: list[Cohort], part: Bin) -> bool:
-    if not part.is_interval:
-        return len(part.codes) + part.missing == 1
-    cells = [cell for cohort in compared for cell in cohort.cells if cell.bin.overlaps(part)]
-    return all(cell.pure and cell.mode == cells[0].mode for cell in cells)
+def _remedy(parts: Sequence[Bin]) -> str:
+    edges = inner_edges(parts)
+    return f"These edges pass: bins=[{listed(edges)}]. Otherwise {WIDEN}." if edges else f"{WIDEN.capitalize()}."

@@ -1,7 +1,7 @@
 """Summaries of a cohort's columns. They are methods of `Client`."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -71,11 +71,13 @@ def quantiles(
 
 @restarting
 def histogram(client: "Client", dataset: str, column: str, bins: Bins = 10, *, where: str | None = None) -> Any:
-    """Exact counts, in at most `bins` bins of about equal counts, or between the possible edges nearest to `bins`."""
+    """Exact counts, in at most `bins` bins of about equal counts, or between the possible edges that move the fewest rows."""
     call = Call(Snapshot(client), dataset, where)
     variable = call.selection.variable(column)
     result = call.run("histogram", {"columns": call.columns([variable]), **bin_arguments(bins)})
-    parts, counts = _counted_bins(result, bins)
+    cells = listed_cells(unpacked(result["bins"]))
+    parts, counts = [cell.bin for cell in cells], np.array([int(cell.count) for cell in cells])
+    warn_if_moved(bins, parts)
     return bin_table(variable, parts, {"count": counts, "share": counts / counts.sum()})
 
 
@@ -91,27 +93,31 @@ def means(
 ) -> Any:
     """Each column's mean in each bin of `by`, or else in the whole cohort, without the missing cells.
 
-    If a site would refuse one of a column's means they are all NaN, since the rest would give that one away.
+    Each column has the bins that it would have alone, and NaN in the others' lines. If a site would refuse one of a
+    column's means they are all NaN, since the rest would give that one away.
     """
     grouping = bin_arguments(bins)
     call = Call(Snapshot(client), dataset, where)
     variables = _numeric(call, columns)
     if by is None:
         result = call.run("means", {"columns": call.columns(variables)})
-        return table({"count": [round(result["rows"].item())]} | _means(variables, result), ["all"])
+        whole = _named(variables, unpacked(result["means"]).T, ["count"])
+        return table({"count": [round(result["rows"].item())]} | whole, ["all"])
     if isinstance(by, list | tuple):
         raise TypeError("`by` takes one column: for a table by two, call this with each level of the other in `where`")
     group = call.selection.variable(by)
     result = call.run("means", {"columns": call.columns(variables), "by": call.column("grouping", group), **grouping})
-    parts, counts = _counted_bins(result, bins)
-    is_one_level = not parts[0].is_interval and len(parts[0].codes) + parts[0].missing == 1
-    if len(parts) == 1 and not is_one_level and not np.array_equal(bins, 1):
-        _arguments.warn(
-            f"no two bins of '{group.name}' have enough rows, gaps and events at every lender, "
-            "so these are the whole cohort's means"
-        )
+    cells = [listed_cells(lines) for lines in unstacked(unpacked(result["bins"])).values()]
+    found = [
+        {cell.bin: mean for cell, mean in zip(own, lines[:, 0], strict=True)}
+        for own, lines in zip(cells, unstacked(unpacked(result["means"])).values(), strict=True)
+    ]
+    shown = {one.name: list(own) for one, own in zip(variables, found) if not np.isnan(list(own.values())).all()}
+    counts = {cell.bin: int(cell.count) for own in cells for cell in own}
+    parts = _lines_of_means(group, shown or {variables[0].name: list(found[0])}, bins)
+    columns = [[own.get(part, math.nan) for part in parts] for own in found]
     taken = ["count"] if group.levels else ["count", "lower", "upper"]
-    return bin_table(group, parts, {"count": counts} | _means(variables, result, taken))
+    return bin_table(group, parts, {"count": [counts[part] for part in parts]} | _named(variables, columns, taken))
 
 
 @restarting
@@ -142,17 +148,29 @@ def bin_table(variable: Variable, bins: Sequence[Bin], columns: dict[str, Any]) 
     return table(edges | columns, [part.label(kind, levels) for part in bins])
 
 
-def _counted_bins(result: Result, wanted: Bins) -> tuple[list[Bin], Any]:
-    cells = listed_cells(unpacked(result["bins"]))
-    parts = [cell.bin for cell in cells]
-    warn_if_moved(wanted, parts)
-    return parts, np.array([int(cell.count) for cell in cells])
+def _lines_of_means(group: Variable, bins: dict[str, list[Bin]], wanted: Bins) -> list[Bin]:
+    """The bins of all the columns, in order. It warns of whatever sets them apart from those that were wanted."""
+    kinds = set(map(tuple, bins.values()))
+    for own in kinds:
+        warn_if_moved(wanted, own)
+    whole = [f"'{name}'" for name, own in bins.items() if len(own) == 1 and not own[0].is_one_level]
+    if whole and not np.array_equal(wanted, 1):
+        _arguments.warn(
+            f"no two bins of '{group.name}' have enough rows, gaps and events at every lender, "
+            f"so the means of {', '.join(whole)} are the whole cohort's"
+        )
+    if len(kinds) > 1:
+        _arguments.warn(
+            f"the columns have different bins of '{group.name}', so the lines overlap, and each column has NaN in the "
+            "others' lines. Take one with table[column].dropna()."
+        )
+    return sorted(set().union(*kinds), key=lambda part: (part.lower, part.upper, part.codes or (math.inf,), part.missing))
 
 
-def _means(variables: Sequence[Variable], result: Result, taken: Sequence[str] = ("count",)) -> dict[str, Any]:
+def _named(variables: Sequence[Variable], means: Iterable[Any], taken: Sequence[str]) -> dict[str, Any]:
     """`taken` are the names of the table's own columns."""
     names = [f"mean of {one.name}" if one.name in taken else one.name for one in variables]
-    return dict(zip(names, unpacked(result["means"]).T, strict=True))
+    return dict(zip(names, means, strict=True))
 
 
 def _descriptions(variables: Sequence[Variable], result: Result, shares: list[float]) -> Iterator[dict[str, Any]]:

@@ -225,7 +225,7 @@ def test_a_lender_that_counts_nothing_in_one_cohort_makes_no_shift(issuers):
 
 
 def test_nor_do_gaps_that_are_counted_apart_in_only_one_cohort(issuers):
-    with pytest.raises(errors.TooFewRows, match="no two bins"):
+    with pytest.raises(errors.TooFewRows, match="too few rows to divide it"):
         issuers.psi("loans", "limit", expected='term == "short"', actual=LONG)
 
 

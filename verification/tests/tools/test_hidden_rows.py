@@ -1,14 +1,11 @@
 """Rows that are few in one segment cannot be counted in any, though they may be most of a bin."""
 
-from contextlib import suppress
-
 import larkspur
 import numpy as np
 import pandas as pd
 import pytest
 from larkspur import errors
 
-from ..known.marks import known_issue
 from .books import LIBRARY, cluster_of
 
 
@@ -60,9 +57,10 @@ def test_the_commonest_value_is_the_median_and_no_quantile_of_a_hidden_tail(clie
     np.testing.assert_array_equal(found.value, [np.nan, 9.9, 9.9])
 
 
-def test_the_shift_that_they_hide_is_not_reported_as_none(client):
-    with pytest.raises(errors.TooFewRows, match="nearly one value in one cohort"):
-        client.psi("loans", "rate", expected='term == "long"', actual='term == "short"')
+@pytest.mark.parametrize("column", ["rate", "fee"])
+def test_the_shift_that_they_hide_is_not_reported_as_none(client, column):
+    with pytest.raises(errors.TooFewRows, match="too few rows to divide it"):
+        client.psi("loans", column, expected='term == "long"', actual='term == "short"')
 
 
 def test_a_rare_value_beside_a_common_one_hides_nothing(client):
@@ -75,9 +73,3 @@ def test_a_hint_says_what_the_policy_must_declare_for_it(client):
         larkspur.LogisticRegression(client=client).fit("loans", "months", ["rate"])
     with pytest.raises(errors.PolicyDenied, match="name the job's sites"):
         client.count("loans", where='site("north")')
-
-
-@known_issue("C33: psi misses a shift within a bin of under a quarter of the rows", symptom="no shift was reported")
-def test_a_shift_within_a_smaller_bin_is_not_reported_as_none(client):
-    with suppress(errors.TooFewRows):
-        assert client.psi("loans", "fee", expected='term == "long"', actual='term == "short"').psi > 0.1, "no shift was reported"

@@ -301,20 +301,21 @@ def test_stability_shows_a_shift_of_any_size(client, column):
 
 
 def test_stability_is_not_zero_for_want_of_bins(client):
-    with pytest.raises(errors.TooFewRows, match="the index is .* or more"):
+    with pytest.raises(errors.TooFewRows, match="too few rows to divide it"):
         client.psi("loans", "stray_income", expected="age < 40", actual="age >= 40")
-    with pytest.raises(errors.TooFewRows, match="no two bins"):
+    with pytest.raises(errors.TooFewRows, match="holds 100%"):
         client.psi("loans", "x", expected=SMALL, actual="age > 20")
-    assert client.psi("loans", "x", expected="age < 24", actual="age >= 24").psi < 0.05
+    with pytest.raises(errors.TooFewRows, match="holds 3.%"):
+        client.psi("loans", "x", expected="age < 24", actual="age >= 24")
+    assert client.psi("loans", "x", expected="age < 24", actual="age >= 24", bins=4).psi < 0.05
     assert client.psi("loans", "0 * x", expected=SMALL, actual="age > 20").psi == 0
 
 
-@pytest.mark.parametrize("column", ["product", "apart + 2 * (apart > 0.3) * (age >= 40)"])
-def test_stability_is_not_zero_for_a_shift_that_a_few_rows_keep_within_one_bin(client, column):
-    with pytest.raises(errors.TooFewRows, match="the index is .* or more"):
+@pytest.mark.parametrize("column, bins", [("product", 10), ("apart + 2 * (apart > 0.3) * (age >= 40)", [-5, -4])])
+def test_stability_is_not_zero_for_a_shift_that_a_few_rows_keep_within_one_bin(client, column, bins):
+    with pytest.raises(errors.TooFewRows, match="too few rows to divide it"):
         client.psi("loans", column, expected="age < 40", actual="age >= 40")
-    with warnings.catch_warnings(action="ignore"):
-        assert client.psi("loans", column, expected="age < 30", actual="30 <= age < 40").psi < 0.05
+    assert client.psi("loans", column, expected="age < 30", actual="30 <= age < 40", bins=bins).psi < 0.05
 
 
 @pytest.mark.parametrize(

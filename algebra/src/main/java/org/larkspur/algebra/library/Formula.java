@@ -41,6 +41,13 @@ public sealed interface Formula {
                 : Stream.of(this);
     }
 
+    /** Whether it tells only which cells are missing, as {@code !is.nan(income)} does. */
+    default boolean readsOnlyGaps() {
+        return this instanceof Call call
+                ? isCallOf("is.nan") || call.operands.stream().allMatch(Formula::readsOnlyGaps)
+                : !(this instanceof Name);
+    }
+
     /** What {@code &} joins in it. */
     default Stream<Formula> conjuncts() {
         return isCallOf("&") ? ((Call) this).operands.stream().flatMap(Formula::conjuncts) : Stream.of(this);

@@ -122,7 +122,7 @@ public final class Arguments {
                 }
                 case CONDITION, COLUMNS, COLUMN, GROUPING, WEIGHT, FOLDS -> {
                     bindRows(values, name, variablesOf(parameter, names), rows);
-                    bindCurves(values, parameter, names, rows);
+                    bindFormulas(values, parameter, names, rows);
                 }
                 case MODEL_OF -> {
                     Map<String, Matrix> parts = Model.parse(value.toString()).parts();
@@ -217,17 +217,20 @@ public final class Arguments {
         return hasText && !used.contains(name + KINDS) ? new Labels(List.of(), columns)::on : UnaryOperator.identity();
     }
 
-    private void bindCurves(
+    private void bindFormulas(
             Map<String, Supplier<Value>> values, Parameter parameter, Namespace names, ArgumentRows rows) {
         List<Curve.Kind> kinds = new ArrayList<>();
         List<Variable> bases = new ArrayList<>();
+        List<Formula> formulas = new ArrayList<>();
         for (Formula formula : parameter.formulas(given.get(parameter.name()))) {
             Curve curve = Curve.of(formula);
             for (Variable base : names.all(curve.base())) {
                 kinds.add(curve.kind());
                 bases.add(base);
+                formulas.add(formula);
             }
         }
+        values.put(parameter.name() + "_of_gaps", () -> row(formulas, formula -> formula.readsOnlyGaps() ? 1 : 0));
         values.put(parameter.name() + "_curves", () -> row(kinds, List.of(Curve.Kind.values())::indexOf));
         List<RowExpr> recipes = bases.stream().map(Variable::recipe).toList();
         UnaryOperator<Value> marked = marking(parameter.name(), bases);
