@@ -987,3 +987,7 @@ One entry for each bug, under its id.
 
 ## Declarations in place of guesses, memory at safe sites, and joins
 
+- [5400](5400-means-merge-neighbours.md) `means` merges neighbours, for each column alone
+- [5401](5401-psi-has-the-bins-asked-for.md) A stability index has the bins that were asked for, or is refused
+- [5402](5402-special-codes-stay-apart.md) A special code stays apart from real values
+- [5403](5403-the-median-of-a-capped-column.md) The median of a column that is mostly at its cap

@@ -113,7 +113,7 @@ def test_a_scorecard_on_weights_of_evidence(lenders, frame, tmp_path):
     assert_allclose(card.score(test), 600 + 20 * np.log2((1 - p) / p / 50), rtol=1e-9)
     assert_allclose(card.base + card.breakdown(test).sum(axis=1), card.score(test), rtol=1e-9)
     assert_allclose(score_by_table(card, test), card.score(test), rtol=1e-12)
-    assert model.psi("credit_data", expected=earlier, actual=f"not {earlier}").psi < 0.01
+    assert model.psi("credit_data", expected=earlier, actual=f"not {earlier}", bins=5).psi < 0.01
 
     model.save(tmp_path / "model.json")
     test[:500].to_csv(tmp_path / "own.csv")

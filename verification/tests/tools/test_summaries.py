@@ -132,8 +132,9 @@ def test_trying_bins_releases_no_count(lenders, pooled):
 def test_means_by_bin_and_correlations(lenders, pooled):
     frame = pooled["credit_data"]
     found = lenders.means("credit_data", ["Amount", "Income"], by="Job")
-    expected = [frame[rows][["Amount", "Income"]].mean() for rows in members(frame.Job, found)]
-    assert_allclose(found[["Amount", "Income"]], expected, rtol=1e-9)
+    for column in "Amount", "Income":
+        own = found.dropna(subset=column)
+        assert_allclose(own[column], [frame[column][rows].mean() for rows in members(frame.Job, own)], rtol=1e-9)
     columns = ["Age", "Amount", "Income"]
     assert_allclose(
         lenders.correlation("credit_data", columns, where="notna(Income)"), frame[columns].dropna().corr(), 1e-9
@@ -159,10 +160,10 @@ def test_a_filter_may_name_one_site_whose_rules_still_bind(lenders, pooled):
             lenders.count("credit_data", where=where)
 
 
-@pytest.mark.parametrize("column", ["Amount", "Job"])
-def test_population_stability(lenders, pooled, column):
+@pytest.mark.parametrize("column, bins", [("Amount", 10), ("Job", 2)])
+def test_population_stability(lenders, pooled, column, bins):
     frame = pooled["credit_data"]
-    found = lenders.psi("credit_data", column, expected="Age < 35", actual="Age >= 35")
+    found = lenders.psi("credit_data", column, expected="Age < 35", actual="Age >= 35", bins=bins)
     young = (frame.Age < 35).to_numpy()
     before, after = (
         np.array([rows[side].mean() for rows in members(frame[column], found.table)]) for side in (young, ~young)
