@@ -22,7 +22,8 @@ public final class StrayFiles {
     /** A larger file is taken for something else, so that it cannot fill the heap. */
     private static final long MAX_SCHEMA_BYTES = 1 << 20;
 
-    private static final List<String> SETTINGS = List.of(SchemaFile.SHARED, SchemaFile.RARE, Format.SUFFIX);
+    private static final List<String> SETTINGS =
+            List.of(SchemaFile.SHARED, SchemaFile.RARE, Format.SUFFIX, ControlTotal.SUFFIX);
 
     private StrayFiles() {}
 
@@ -124,12 +125,13 @@ public final class StrayFiles {
 
     private static ImportException passedOver(Path file) {
         return new ImportException(
-                        "it would be passed over. A dataset is <dataset>.parquet, delimited text in <dataset>.csv, .tsv or .txt (and .gz), or a folder <dataset> of such parts, named like part-1.csv. Beside it may be <dataset>.schema.json, .rare.json and .format.json. Rename or convert it, or move it away")
+                        "it would be passed over. A dataset is <dataset>.parquet, delimited text in <dataset>.csv, .tsv or .txt (and .gz), or a folder <dataset> of such parts, named like part-1.csv. Beside it may be <dataset>.schema.json, .rare.json, .format.json and .rows. Rename or convert it, or move it away")
                 .in(file);
     }
 
     private static boolean isSettingOf(String name, DatasetName dataset) {
-        return SETTINGS.stream().anyMatch(suffix -> name.equals(dataset + suffix));
+        return SETTINGS.stream().anyMatch(suffix -> name.equals(dataset + suffix))
+                || Manifests.isNamedAfter(name, dataset.name());
     }
 
     private static boolean isNamedAfter(String name, Set<DatasetName> datasets) {

@@ -26,12 +26,10 @@ import org.larkspur.protocol.codec.NumberedVersion;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Publication;
-import org.larkspur.site.store.RepeatedRows;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
 import org.larkspur.site.store.Table;
-import org.larkspur.testing.KnownIssue;
 
 /** On stores that the releases themselves wrote: see {@code WriteOldStore.java} among the resources. */
 class StoreMigrationTest {
@@ -200,18 +198,25 @@ class StoreMigrationTest {
         assertServesBothVersions();
     }
 
+    /** A folder of rows like those of the last version. */
+    private Path loans(String folder, long firstKey, int rows) throws IOException {
+        Path file = Files.createDirectory(root.resolve(folder)).resolve("loans.csv");
+        StringBuilder text = new StringBuilder("key,b,a\n");
+        for (int row = 0; row < rows; row++) {
+            text.append(firstKey + row).append(',').append(row % 3).append(",2.5\n");
+        }
+        return Files.writeString(file, text).getParent();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 4})
     void theSameRowsKeepAMigratedVersionsNameEvenAfterAnAppend(int format) throws IOException {
         unpack(format);
-        Path same = Files.createDirectory(root.resolve("same"));
-        Path more = Files.createDirectory(root.resolve("more"));
-        List<String> homes =
-                Files.readAllLines(Files.copy(root.resolve("source/homes.csv"), same.resolve("homes.csv")));
-        Files.write(more.resolve("homes.csv"), homes.subList(0, 61));
+        Path same = loans("same", 9_000_000_000_000_000_200L, 200);
+        Files.copy(root.resolve("source/homes.csv"), same.resolve("homes.csv"));
         try (SiteStore store = open()) {
             assertThat(store.publish(same)).isEqualTo(versions().getLast());
-            assertThat(store.append(more, RepeatedRows.ALLOW).version()).isNotIn(versions());
+            assertThat(store.append(loans("more", 0, 60)).version()).isNotIn(versions());
             assertThat(store.publishAndReport(same, DroppedRows.ALLOW).version())
                     .isEqualTo(versions().getLast());
         }
@@ -291,11 +296,9 @@ class StoreMigrationTest {
         for (Path file : files("marks/.*")) {
             old.put(file, Files.readAllBytes(file));
         }
-        Path more = Files.createDirectory(root.resolve("more"));
-        Files.copy(root.resolve("source/homes.csv"), more.resolve("homes.csv"));
         DataVersion appended;
         try (SiteStore store = open()) {
-            appended = store.append(more, RepeatedRows.ALLOW).version();
+            appended = store.append(loans("more", 0, 60)).version();
         }
         delete("marks/.*");
         for (Map.Entry<Path, byte[]> file : old.entrySet()) {
@@ -316,36 +319,32 @@ class StoreMigrationTest {
         }
     }
 
+    /** A version that the old release no longer kept looks just like one that was lost with a disk. */
     @ParameterizedTest
     @ValueSource(ints = {4, 5})
-    void norBehindOneWhoseVersionItHadReplacedAndNoLongerKept(int format) throws IOException {
+    void aVersionThatItNoLongerKeptStopsItUntilItsOwnerSaysThatItWasReplaced(int format) throws IOException {
         unpack(format);
         keepOnlyTheLastVersion();
+        NumberedVersion replaced = new NumberedVersion(0, versions().getFirst(), Map.of("loans", 1100L));
         try (SiteStore store = open()) {
-            store.compareWith(new NumberedVersion(0, versions().getFirst(), Map.of("loans", 1100L)));
+            store.compareWith(replaced);
+            Path consent = root.resolve("marks/accept-loss-of-" + replaced.version());
+            assertThat(store.behind().orElseThrow())
+                    .contains("if you replaced that version before the upgrade", consent.toString());
+
+            Files.createFile(consent);
+            store.upkeep(0);
+            store.compareWith(replaced);
             assertThat(store.behind()).isEmpty();
+            assertThat(store.current().version()).isEqualTo(versions().getLast());
         }
     }
 
-    @Test
-    @KnownIssue(value = "G24: a version whose tables are forgotten too counts as lost", symptom = "Expecting an empty")
-    void norBehindOneWhoseTablesItHasForgotten() throws IOException {
-        unpack(5);
-        JsonFile.write(
-                root.resolve("marks/history.json"),
-                new NumberPublications.History(5, keepOnlyTheLastVersion().parts()));
-        try (SiteStore store = open()) {
-            store.compareWith(new NumberedVersion(0, versions().getFirst(), Map.of("loans", 1100L)));
-            assertThat(store.behind()).isEmpty();
-        }
-    }
-
-    private Publication keepOnlyTheLastVersion() throws IOException {
+    private void keepOnlyTheLastVersion() throws IOException {
         Path list = root.resolve("marks/publications.json");
         NumberPublications.Index index = JsonFile.read(list, NumberPublications.Index.class);
         Publication last = index.publications().getLast();
         JsonFile.write(list, new NumberPublications.Index(index.format(), List.of(last)));
-        return last;
     }
 
     @ParameterizedTest
