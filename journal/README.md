@@ -987,6 +987,10 @@ One entry for each bug, under its id.
 
 ## Declarations in place of guesses, memory at safe sites, and joins
 
+- [5400](5400-means-merge-neighbours.md) `means` merges neighbours, for each column alone
+- [5401](5401-psi-has-the-bins-asked-for.md) A stability index has the bins that were asked for, or is refused
+- [5402](5402-special-codes-stay-apart.md) A special code stays apart from real values
+- [5403](5403-the-median-of-a-capped-column.md) The median of a column that is mostly at its cap
 - [5100](5100-L16-I4-the-owner-states-the-rows.md) L16, I4: The owner states the rows
 - [5101](5101-I40-I7-an-append-needs-a-stored-key.md) I40, I7: An append needs a key, and a key is a stored column
 - [5102](5102-V2-manifests-are-read.md) V2: Manifests are read
