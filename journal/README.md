@@ -1017,3 +1017,4 @@ One entry for each bug, under its id.
 - [5801](5801-one-fit-for-all-runs.md) One fit for all of a script's runs
 - [5004](5004-the-prepared-column.md) The interface of a prepared column
 - [5005](5005-the-certificate.md) The interface of a version's certified groups
+- [5006](5006-where-the-time-goes.md) Where the time goes

@@ -15,7 +15,7 @@ from ...harness.cluster import Cluster, running_cluster
 from ...harness.command import CommandFailed
 from ...harness.data import LoanData
 from ...tests.privacy.approvals import admitting_only, approve_all
-from . import figures
+from . import figures, timeline
 from .burst import run_burst
 from .jobs import Job, Logistic
 from .lenders import deal_to_lenders, lender_of_rows
@@ -131,7 +131,7 @@ def main() -> int:
     if options.plot:
         options.plot.write_text(plot_of_waits(result, caption))
     print(*figures.troubles(result)[:TROUBLES_SHOWN], sep="\n")
-    print(caption, *figures.summary(result), sep="\n")
+    print(caption, *timeline.summary(result), *figures.summary(result), sep="\n")
     return 0 if figures.is_clean(result) else 1
 
 

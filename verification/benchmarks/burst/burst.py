@@ -12,6 +12,7 @@ from ...harness.cluster import Cluster, eventually
 from .jobs import Logistic
 from .mixes import Arrival
 from .scripts import submission
+from .timeline import Timeline
 from .usage import Usage, metric_by_site
 
 LARGEST_LENDER = "lender-01"
@@ -39,6 +40,7 @@ class Burst:
     most_passes: float  # that one job joined at one site
     silent_sites: list[str]  # those that gave no metrics afterwards
     out_of_memory: list[str]  # the nodes that logged an OutOfMemoryError
+    timeline: dict
 
 
 def run_burst(
@@ -46,10 +48,12 @@ def run_burst(
 ) -> Burst:
     analysts = Analysts(cluster, arrivals, force)
     before = Usage.before(cluster)
-    outcomes, seconds, killed = analysts.run(timeout, kill)
+    with Timeline(cluster) as timeline:
+        outcomes, seconds, killed = analysts.run(timeout, kill)
     after = Usage.after(cluster)
     analysts.fetch_outputs(outcomes)
     passes = metric_by_site(cluster, cluster.sites, "larkspur_site_job_passes_most")
+    kinds = {each.job.get("id"): arrival.job.kind for arrival, each in zip(arrivals, outcomes, strict=True)}
     return Burst(
         outcomes,
         seconds,
@@ -59,6 +63,7 @@ def run_burst(
         most_passes=max(passes.values(), default=math.nan),
         silent_sites=[site for site in cluster.sites if site not in passes],
         out_of_memory=[node for node in cluster.nodes if _ran_out_of_memory(cluster.folder / "nodes" / node)],
+        timeline=timeline.figures({job: kind for job, kind in kinds.items() if job}),
     )
 
 

@@ -71,6 +71,7 @@ def figures(arrivals: list[Arrival], burst: Burst, pooled: PooledBatch, violatio
         "boundary_violations": violations,
         "silent_sites": burst.silent_sites,
         "out_of_memory": burst.out_of_memory,
+        "timeline": burst.timeline,
         **seen,
     }
 

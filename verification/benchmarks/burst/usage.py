@@ -36,7 +36,7 @@ class Usage:
     def of_node(cluster: Cluster, node: str) -> "Usage":
         """The counters that killing this node would reset."""
         scanned = _scanned(cluster, [node] if node in cluster.sites else [])
-        return Usage(Counter({node: _process_seconds(cluster.nodes[node]["pid"])}), *scanned, Counter())
+        return Usage(Counter({node: process_seconds(cluster.nodes[node]["pid"])}), *scanned, Counter())
 
     def __add__(self, other: "Usage") -> "Usage":
         return Usage(
@@ -69,11 +69,11 @@ def machine_seconds() -> float:
 
 
 def _cpu(cluster: Cluster) -> Counter:
-    seconds = {name: _process_seconds(node["pid"]) for name, node in cluster.nodes.items()}
+    seconds = {name: process_seconds(node["pid"]) for name, node in cluster.nodes.items()}
     return Counter(seconds, client=time.process_time(), machine=machine_seconds())
 
 
-def _process_seconds(pid: int) -> float:
+def process_seconds(pid: int) -> float:
     """Zero for a process that has died."""
     try:
         fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
