@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from dataclasses import dataclass, field
 from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
 
 from ...harness.cluster import Cluster
@@ -81,7 +82,7 @@ class Timeline:
             for node in looks[0].cpu
         }
         tenths = [self.looks[round(tenth * (len(self.looks) - 1) / 10)] for tenth in range(11)]
-        busy = [(b.machine - a.machine) / (b.at - a.at) for a, b in zip(tenths, tenths[1:]) if b.at > a.at]
+        busy = [(b.machine - a.machine) / (b.at - a.at) for a, b in pairwise(tenths) if b.at > a.at]
         return {"finished": finished, "nodes": nodes, "busy_cores": busy}
 
 
