@@ -1018,3 +1018,6 @@ One entry for each bug, under its id.
 - [5004](5004-the-prepared-column.md) The interface of a prepared column
 - [5005](5005-the-certificate.md) The interface of a version's certified groups
 - [5006](5006-where-the-time-goes.md) Where the time goes
+- [5600](5600-what-filled-the-sites-heaps.md) What filled the sites' heaps, and how the policy is charged
+- [5601](5601-pairs-are-counted-from-bitmaps.md) Pairs of sets are counted from bitmaps, once for each version
+- [5602](5602-what-the-benchmarks-analysts-leave-out.md) What the benchmark's analysts leave out under approvals
