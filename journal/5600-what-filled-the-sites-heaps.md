@@ -13,11 +13,11 @@ and then from the threads, so that each object counts for its holder.
 | Live heap | 689 | 320 | 238 |
 | Charged | 457 | 454 | 433 |
 
-Before, the collector was running all the time at 90 s, with five jobs done, and the run was stopped there. The first suspects were the caches of `PartCounts` and the derived tables. Both guesses were wrong.
+The last run left out the 32 jobs that carry a vector. Before, the collector was running all the time at 90 s, with five jobs done, and the run was stopped there. The first suspects were the caches of `PartCounts` and the derived tables. Both guesses were wrong.
 
 ## Three causes
 
-1. **`SummedSets` collected up to five sets for each cell of X'X,** some 60 MB for a table of 300 columns. Each step had a thread of its own, so dozens did that at once.
+1. **`SummedSets` collected up to five sets for each cell of X'X,** tens of megabytes for a table of 300 columns. Each step had a thread of its own, so dozens did that at once.
    Without segments or batches nearly all those sets were then thrown away, since the gate has judged them.
 2. **A step was not charged for its tables of moments,** on the ground that the cache had paid. But on the tape each job and each perturbed run has its own table, and the cache drops it while the step still waits.
    This showed only once the first cause was gone.

@@ -36,7 +36,7 @@ Two further costs showed only then:
 
 - **Every iteration of a fit was taken apart again,** 11% of the largest lender's CPU in the burst. Unless a score is tested, the rule asks only which weights are zero. So an approved script's sum is named without their sizes, and judged once (`ScoreShape`).
   A recipe that grows with each iteration gains nothing. This gain was not measured alone.
-- **Each rare pair was held against each column of a sum.** Small lenders have hundreds of such pairs, and there this took 5,605 of the rule's 7,868 samples. It is now two lookups for a pair.
+- **Each rare pair was held against each column of a sum.** Small lenders have many such pairs, and there this took 5,605 of the rule's 7,868 samples. It is now two lookups for a pair.
 
 ## The verdicts
 
