@@ -22,6 +22,6 @@ With all three, none of 117 jobs was refused there.
 So approvals cost 12.3 columns on average, and no lender. They touch 140 jobs, and take at most 36 columns from one. Without `--approved` the jobs are unchanged.
 The screen is a little stricter than the site for a band of rows that a script selects with two filters, whose outside the site does not count.
 
-**Seen on the way.** The rule does not look through `X + gaps * means`, a sum of two varying terms, so jobs that fill with means pass where those that fill with zeros are refused. That was so before.
+**Seen on the way.** The rule does not look through `X + gaps * means`, a sum of two varying terms, so jobs that fill with means pass where those that fill with zeros are refused. That was so before, and is a leak. It is now the known issue X16: mending it changes verdicts, and the screen must then treat both fills alike.
 
 The benchmark also reports silent sites, nodes that ran out of heap, the lenders' CPU for each row, and the most passes of one job. A site counts those passes itself, since a round trip may take none or several.

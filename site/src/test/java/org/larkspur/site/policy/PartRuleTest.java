@@ -491,6 +491,23 @@ class PartRuleTest {
         assertStays(site.sum(site.column("other")));
     }
 
+    @Test
+    @KnownIssue(value = "X16: a column that is filled by adding to it is not looked through", symptom = "the sum left")
+    void anAmountThatIsFilledByAdditionHidesNoExceptionOutsideACohort() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] =
+                row[DEBT] >= 20 && key % 7 == 0 ? Double.NaN : row[DEBT] >= 20 || key == 1 ? row[OTHER] : 0);
+        open(50, "");
+        RowExpr gaps = site.column("other").map(UnaryOp.IS_NAN);
+        RowExpr withZeros = gaps.choose(RowExpr.constant(0), site.column("other"));
+        RowExpr withMeans = withZeros.zip(BinaryOp.ADD, gaps.zip(BinaryOp.MULTIPLY, RowExpr.constant(4000)));
+        RowExpr cohort = site.test("debt", BinaryOp.GREATER_OR_EQUAL, 20);
+
+        assertRefused(site.sum(withZeros, cohort), Refusal.NEARLY_CONSTANT);
+        assertCleared(site.sum(withMeans));
+        assertStays(site.sum(withMeans, cohort));
+    }
+
     private static void assertStays(Verdict verdict) {
         assertThat(verdict).as("the sum left").isInstanceOf(Verdict.Refused.class);
     }
