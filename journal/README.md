@@ -987,6 +987,10 @@ One entry for each bug, under its id.
 
 ## Declarations in place of guesses, memory at safe sites, and joins
 
+- [5400](5400-means-merge-neighbours.md) `means` merges neighbours, for each column alone
+- [5401](5401-psi-has-the-bins-asked-for.md) A stability index has the bins that were asked for, or is refused
+- [5402](5402-special-codes-stay-apart.md) A special code stays apart from real values
+- [5403](5403-the-median-of-a-capped-column.md) The median of a column that is mostly at its cap
 - [5100](5100-L16-I4-the-owner-states-the-rows.md) L16, I4: The owner states the rows
 - [5101](5101-I40-I7-an-append-needs-a-stored-key.md) I40, I7: An append needs a key, and a key is a stored column
 - [5102](5102-V2-manifests-are-read.md) V2: Manifests are read
@@ -1005,5 +1009,12 @@ One entry for each bug, under its id.
 - [5300](5300-each-site-lists-a-datasets-holders.md) Each site lists a dataset's holders
 - [5301](5301-a-ledger-has-an-id.md) A ledger has an id
 - [5302](5302-U13-and-three-limits.md) U13, and three known issues that were limits
+- [5700](5700-a-partner-stores-a-range-for-each-lender.md) A partner stores a range for each lender
+- [5701](5701-the-gate-counts-people.md) The gate counts people
+- [5702](5702-linking-and-private-matching.md) The link's protocol, and private matching
+- [5703](5703-U9-U10-U11-E13-columns-with-gaps.md) U9, U10, U11, E13: a partner's columns with gaps
+- [5800](5800-the-joined-sum.md) The joined sum, as it was built
+- [5801](5801-one-fit-for-all-runs.md) One fit for all of a script's runs
 - [5004](5004-the-prepared-column.md) The interface of a prepared column
 - [5005](5005-the-certificate.md) The interface of a version's certified groups
+- [5006](5006-where-the-time-goes.md) Where the time goes

@@ -50,7 +50,11 @@ class Cluster:
 
     @property
     def sites(self) -> list[str]:
-        return [name for name, node in self.nodes.items() if "boundary_log" in node]
+        return [name for name, node in self.nodes.items() if "boundary_log" in node and name not in self.dealers]
+
+    @property
+    def dealers(self) -> list[str]:
+        return [name for name in self.nodes if name.startswith("dealer-")]
 
     @cached_property
     def trust(self) -> ssl.SSLContext:
@@ -110,7 +114,7 @@ class Cluster:
 
     def failed_audits(self) -> dict[str, str]:
         """What `larkspur audit` says of each boundary log that is not whole and clean."""
-        nodes, sites = self.nodes, self.sites
+        nodes, sites = self.nodes, self.sites + self.dealers
         with ThreadPoolExecutor(4) as auditors:
             audits = auditors.map(lambda site: larkspur("audit", nodes[site]["boundary_log"], check=False), sites)
         return {site: audit.stdout + audit.stderr for site, audit in zip(sites, audits) if audit.returncode != 0}

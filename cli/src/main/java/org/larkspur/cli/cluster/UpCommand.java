@@ -75,11 +75,20 @@ final class UpCommand extends Subcommand {
     private boolean allowMaskedJoins;
 
     @Option(
+            names = "--dealers",
+            paramLabel = "N",
+            description =
+                    "For logits on joined columns. Default: 1 with --allow-masked-joins or a policy that names dealers.")
+    private Optional<Integer> dealers = Optional.empty();
+
+    @Option(
             names = "--policy",
             paramLabel = "FILE",
             description =
                     "Every site's policy, from now on. Default: only the library may read your files, and any script may read generated rows. See docs/local-cluster.md.")
     private Optional<Path> policyFile = Optional.empty();
+
+    private boolean linking;
 
     private static final class Source {
         @Option(
@@ -106,8 +115,14 @@ final class UpCommand extends Subcommand {
         Optional<SitePolicy> policy = policyFile.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new PolicyFile(policyFile.get()).current().movedFrom(policyFile.get()));
+        boolean wantsADealer = allowMaskedJoins
+                || policy.filter(terms -> !terms.dealers().isEmpty()).isPresent();
         allowMaskedJoins |=
                 policy.filter(terms -> !terms.maskedJoinsWith().isEmpty()).isPresent();
+        linking = policy.filter(terms -> !terms.links().isEmpty()).isPresent();
+        if (dealers.orElse(0) > 0 && !allowMaskedJoins && source != null) {
+            throw new CommandFailure(Exit.USAGE, "--dealers needs --allow-masked-joins");
+        }
         Startup startup = new Startup(dir.folder(), err());
         if (startup.exists()) {
             ClusterLayout layout = dir.cluster().layout();
@@ -125,9 +140,11 @@ final class UpCommand extends Subcommand {
                     source.origin(),
                     coordinators.orElse(1),
                     analysts.orElse(DEFAULT_ANALYSTS),
+                    dealers.orElse(wantsADealer && allowMaskedJoins ? 1 : 0),
                     policy.orElse(source.origin().defaultPolicy()));
             startup.create(bootstrap, conditionsOver(ClusterSettings.STAND_IN));
         }
+        new AwaitLinks(dir.folder()).andReportTo(err());
         out().printf(
                         "The cluster is up at %s. Its tokens and nodes are in %s.%n",
                         Manifest.read(dir.folder()).api().getFirst(),
@@ -154,11 +171,17 @@ final class UpCommand extends Subcommand {
         int tokens = layout.tokens().size();
         if ((source != null && !source.origin().toString().equals(layout.origin()))
                 || coordinators.orElse(existing) != existing
-                || analysts.orElse(tokens) != tokens) {
+                || analysts.orElse(tokens) != tokens
+                || dealers.orElse(layout.dealers().size()) != layout.dealers().size()) {
             throw new CommandFailure(
                     Exit.USAGE,
-                    "%s holds a cluster made with %s --coordinators %d --analysts %d. Leave these out to bring it back, or choose another --dir."
-                            .formatted(dir.folder().root(), layout.origin(), existing, tokens));
+                    "%s holds a cluster made with %s --coordinators %d --analysts %d --dealers %d. Leave these out to bring it back, or choose another --dir."
+                            .formatted(
+                                    dir.folder().root(),
+                                    layout.origin(),
+                                    existing,
+                                    tokens,
+                                    layout.dealers().size()));
         }
     }
 
@@ -171,6 +194,7 @@ final class UpCommand extends Subcommand {
                 mbit.orElse(usual.mbit()),
                 siteMemory.map(ByteSize::bytes).orElse(usual.siteMemoryBytes()),
                 allowMaskedJoins || usual.maskedJoins(),
+                linking || usual.linking(),
                 merged);
     }
 }

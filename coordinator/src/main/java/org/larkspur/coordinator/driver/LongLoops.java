@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.driver;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -17,10 +18,19 @@ final class LongLoops {
     /** A plan's rehearsal stops after some thousands of iterations. A loop that is shorter than this was seen whole. */
     private static final int WORTH_COUNTING = 1000;
 
+    private static final Duration MOST_TIME = Duration.ofDays(2);
+
     private LongLoops() {}
 
     /** @throws LarkspurException if the script is certain to pass a limit */
     static void check(Script script, Map<String, Object> args, Catalog catalog, Explanation plan) {
+        if (plan.estimate().maskedSeconds() > MOST_TIME.toSeconds()) {
+            throw new LarkspurException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the script's masked exchange would take %.0f hours on the busiest link, and a job may take %d"
+                            .formatted(plan.estimate().maskedSeconds() / 3600, MOST_TIME.toHours()),
+                    "For a logit on joined columns call fitLogit, which needs about 24 gradients. Or name fewer sites.");
+        }
         List<Explanation.Operator> repeated = plan.operators().stream()
                 .filter(operator -> operator.times() >= WORTH_COUNTING)
                 .toList();

@@ -23,6 +23,7 @@ import org.larkspur.planner.linear.Coverage;
 import org.larkspur.planner.linear.HoistGram;
 import org.larkspur.planner.linear.TableKey;
 import org.larkspur.planner.masked.CrossSiteRefusal;
+import org.larkspur.planner.masked.JoinedSum;
 import org.larkspur.planner.masked.MaskedProduct;
 import org.larkspur.planner.masked.SplitFactors;
 import org.larkspur.planner.masked.SplitTerms;
@@ -41,6 +42,7 @@ public final class Lowering {
     final HoistGram hoistGram;
     private final HoistGram hoistAcrossSites;
     private final SeparateSites separateSites;
+    private final JoinLogit joinLogit;
 
     public Lowering(SiteGroups groups) {
         this(groups, Rounding.NONE);
@@ -53,6 +55,7 @@ public final class Lowering {
         this.hoistGram = new HoistGram(traits, groups, false);
         this.hoistAcrossSites = new HoistGram(traits, groups, true);
         this.separateSites = new SeparateSites(groups);
+        this.joinLogit = new JoinLogit(groups, separateSites);
     }
 
     /** The demands, with {@link SplitTerms} in place of each that spans sites and has no legal plan as a whole. */
@@ -60,20 +63,33 @@ public final class Lowering {
         return demands.stream()
                 .flatMap(demand -> {
                     Fragment written = demand.fragment();
-                    List<Demand> terms = groups.together(RowExpr.datasetsOf(written.operands()))
+                    List<Demand> terms = written instanceof Fragment.LogitFit
+                                    || groups.together(RowExpr.datasetsOf(written.operands()))
                             ? List.of()
                             : SplitTerms.of(demand, groups, rounding);
                     if (terms.isEmpty()) {
                         return Stream.of(demand);
                     }
                     Aggregate whole = lower(CallSite.of(demand.line(), written), written, stages);
-                    return whole.isLegal() || lacksOnlyOptIn(whole) ? Stream.of(demand) : terms.stream();
+                    return whole.isLegal()
+                                    || lacksOnlyOptIn(whole)
+                                    || joinLogit.apply(whole.rewritten()).isPresent()
+                            ? Stream.of(demand)
+                            : terms.stream();
                 })
                 .toList();
     }
 
     public Aggregate lower(CallSite origin, Fragment written, Set<Stage> stages) {
         PlanningBudget.check();
+        if (written instanceof Fragment.LogitFit fit) {
+            Fragment gradient = fit.gradientAt(fit.start()).fragment();
+            Optional<JoinLogit.Joined> joined = allowed(gradient)
+                    .filter(found ->
+                            found.fragment().resultRows() == fit.design().cols())
+                    .map(found -> found.asFit(fit));
+            return new Aggregate(origin, fit, gradient, Set.of(), List.of(), Optional.empty(), joined);
+        }
         Set<Bound> premises = new LinkedHashSet<>();
         Fragment fragment =
                 stages.contains(Stage.LOGICAL) ? rules.apply(Stage.LOGICAL, written, premises::add) : written;
@@ -90,10 +106,12 @@ public final class Lowering {
                 .orElse(Set.of());
         // Across sites there is no other way to compute it, so there the premises stay, and must hold.
         if (!ofWeights.isEmpty() && !pieces.isEmpty() && !stages.contains(Stage.LOGICAL)) {
-            return new Aggregate(origin, written, fragment, premises, pieces, Optional.empty());
+            return new Aggregate(origin, written, fragment, premises, pieces, Optional.empty(), Optional.empty());
         }
         premises.addAll(ofWeights);
-        return new Aggregate(origin, written, fragment, premises, pieces, bilinear);
+        Optional<JoinLogit.Joined> joined =
+                pieces.isEmpty() && bilinear.isEmpty() ? allowed(fragment) : Optional.empty();
+        return new Aggregate(origin, written, fragment, premises, pieces, bilinear, joined);
     }
 
     /** The aggregate with the tables of another product in place of its own, if that needs none that it does not. */
@@ -108,7 +126,8 @@ public final class Lowering {
                         whole.rewritten(),
                         whole.premises(),
                         whole.pieces(),
-                        Optional.of(found)));
+                        Optional.of(found),
+                        Optional.empty()));
     }
 
     private static boolean isCovered(Coverage need, Aggregate whole) {
@@ -159,17 +178,31 @@ public final class Lowering {
 
     /** Whether masked exchange could answer it, were the sites to opt in. */
     public boolean lacksOnlyOptIn(Aggregate illegal) {
-        return allNeeds(illegal, need -> isLocal(need) || masked(need).isPresent());
+        return allNeeds(illegal, need -> isLocal(need) || masked(need).isPresent())
+                || joined(illegal.rewritten()).isPresent();
     }
 
     /** @param illegal the first is the one refused; the others add to the price of opting in */
     public LarkspurException crossSiteRows(List<Aggregate> illegal) {
         Aggregate first = illegal.getFirst();
-        if (!lacksOnlyOptIn(first)) {
+        if (joinLogit.apply(first.rewritten()).orElse(null) instanceof JoinLogit.Beyond(String what)) {
+            return CrossSiteRefusal.beyondJoining(first.rewritten(), what, groups)
+                    .at(first.origin().line());
+        } else if (!lacksOnlyOptIn(first)) {
             return (allNeeds(first, this::hasLocalAtoms)
                             ? CrossSiteRefusal.beyondMasking(first.rewritten(), groups)
                             : CrossSiteRefusal.notLinear(first.rewritten(), groups))
                     .at(first.origin().line());
+        }
+        List<Aggregate> logits = illegal.stream()
+                .filter(any -> joined(any.rewritten()).isPresent())
+                .toList();
+        if (!logits.isEmpty()) {
+            List<JoinedSum> sums = logits.stream()
+                    .map(logit -> joined(logit.rewritten()).orElseThrow().sum())
+                    .toList();
+            return CrossSiteRefusal.forWantOfADealer(logits.getFirst().rewritten(), sums, groups)
+                    .at(logits.getFirst().origin().line());
         }
         Map<TableKey, Coverage> tables = new HashMap<>();
         for (Aggregate aggregate : illegal) {
@@ -182,6 +215,18 @@ public final class Lowering {
         tables.values().forEach(table -> masked(table).ifPresent(product -> products.put(table.fragment(), product)));
         return CrossSiteRefusal.forWantOfOptIn(first.rewritten(), products, groups)
                 .at(first.origin().line());
+    }
+
+    private Optional<JoinLogit.Joined> allowed(Fragment fragment) {
+        return joined(fragment)
+                .filter(found -> found.sum().holdouts(groups.optIns()).isEmpty());
+    }
+
+    private Optional<JoinLogit.Joined> joined(Fragment fragment) {
+        return joinLogit
+                .apply(fragment)
+                .filter(JoinLogit.Joined.class::isInstance)
+                .map(JoinLogit.Joined.class::cast);
     }
 
     private Optional<Bilinear> acrossSites(Fragment fragment) {

@@ -17,6 +17,7 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.gate.Verdict;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.site.boundary.Purpose;
@@ -25,6 +26,7 @@ import org.larkspur.site.memory.Admission;
 import org.larkspur.site.memory.WorkMemory;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.policy.PartRule;
+import org.larkspur.site.policy.PolicyChecks;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.RaritySearch;
 import org.larkspur.site.policy.Screen;
@@ -79,8 +81,8 @@ final class Attempts {
     private final WorkMemory memory;
     private final Admission admission;
     private final Claims claims;
-    private final RaritySearch rarities = new RaritySearch();
-    private final PartRule partRule = new PartRule();
+    private final RaritySearch rarities;
+    private final PartRule partRule;
     private long claimedAt;
 
     Attempts(
@@ -101,6 +103,9 @@ final class Attempts {
         this.memory = evaluator.workMemory();
         this.admission = new Admission(memory, evaluator::roomForValues);
         this.claims = new Claims(store);
+        PolicyChecks checks = new PolicyChecks(memory);
+        this.rarities = new RaritySearch(checks);
+        this.partRule = new PartRule(checks);
         this.clock = clock;
     }
 
@@ -128,7 +133,10 @@ final class Attempts {
         return policy.current();
     }
 
-    /** @param resumed the version that the attempt pinned under an earlier leader, or that of the job that it repeats */
+    /**
+     * @param included the job's sites, whose ranges make up a linked dataset
+     * @param resumed the version that the attempt pinned under an earlier leader, or that of the job that it repeats
+     */
     synchronized Outcome<Snapshot> open(
             long term,
             AttemptId attempt,
@@ -136,6 +144,7 @@ final class Attempts {
             JobScript script,
             ServedJobs.Job job,
             Set<DatasetName> datasets,
+            Set<SiteId> included,
             Optional<DataVersion> resumed) {
         if (!leads(term)) {
             return new Fenced<>();
@@ -158,13 +167,17 @@ final class Attempts {
         } else if (resumed.isPresent()) {
             pin = pinFor(resumed.get(), () -> served.has(resumed.get(), analyst, script, job));
         } else {
-            pin = Optional.of(store.pinCurrent());
+            try (Pin whole = store.pinCurrent()) {
+                pin = store.pin(whole.snapshot().versionAmong(included));
+            }
         }
         if (pin.isEmpty()) {
             return new Refused<>(Refusal.VERSION_GONE);
         }
         Snapshot snapshot = pin.get().snapshot();
-        Optional<Refusal> objection = objectionTo(analyst, script, datasets, snapshot);
+        Optional<Refusal> objection = objectionTo(analyst, script, datasets, snapshot)
+                .or(() -> Optional.of(Refusal.LINK_PENDING)
+                        .filter(_ -> resumed.isEmpty() && snapshot.links().lacksRangeFor(included, datasets)));
         if (objection.isPresent()) {
             pin.get().close();
             return new Refused<>(objection.get());
@@ -192,8 +205,8 @@ final class Attempts {
 
     /** To any job but one that it has served, an old version is as good as gone. */
     private Optional<Pin> pinFor(DataVersion version, BooleanSupplier wasServed) {
-        boolean isOld =
-                !version.equals(store.current().version()) && store.versions().contains(version);
+        boolean isOld = !version.whole().equals(store.current().version())
+                && store.versions().contains(version.whole());
         return isOld && !wasServed.getAsBoolean() ? Optional.empty() : store.pin(version);
     }
 
@@ -278,7 +291,8 @@ final class Attempts {
         if (known.isPresent()) {
             return new Granted<>(lease, new Running(permit, known.get()));
         }
-        Admission.Need need = request.needOn(lease.snapshot());
+        Admission.Need need = request.needOn(
+                lease.snapshot(), permit.threshold() * lease.snapshot().rowsPerPerson(request.datasets()));
         return !suspects.mustWait(attempt.job()) && admission.tryEnter(attempt, need, clock.nanos())
                 ? new Granted<>(lease, new Running(permit, evaluate(attempt, lease, question, request, need)))
                 : new Busy<>();

@@ -2,31 +2,30 @@ package org.larkspur.site.policy;
 
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.function.IntPredicate;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PartRules;
+import org.larkspur.gate.Rules;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.store.Snapshot;
-import org.larkspur.site.store.Table;
 
 /**
  * Under approvals, a sum leaves only if it could leave for each part of the site's rows alone, and for each part's new rows.
  * Answers for two cohorts, or for two versions, then differ by no rows or by enough. It can only take back what the gate
- * has cleared.
+ * has cleared. A job may name any lenders, so a sum over a linked dataset must also pass for each lender's range alone.
  */
 public final class PartRule {
-    private static final Executor THREADS = Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("parts").daemon().factory());
+    private final PolicyChecks checks;
 
-    private final Map<Table, PartCounts> counts = Collections.synchronizedMap(new WeakHashMap<>());
+    public PartRule(PolicyChecks checks) {
+        this.checks = checks;
+    }
 
     /** Numbers the combinations of the declared segments and folds that a cohort tests. */
     public static RowExpr partOfEachRow(Cohort cohort, SitePolicy policy, Snapshot snapshot) {
@@ -56,12 +55,19 @@ public final class PartRule {
         }
         List<Optional<Fragment>> fragments = script.keptRecipes().spelledOut(work);
         Screen screen = script.under(approvals, snapshot.holdings());
-        PartJudge judge = new PartJudge(
-                snapshot,
-                approvals.segmentsOf(snapshot.holdings()),
-                screen,
-                new PartRules(threshold),
-                table -> counts.computeIfAbsent(table, _ -> new PartCounts()));
-        return evaluation.thenApplyAsync(verdicts -> judge.overrule(verdicts, fragments, i -> i >= probes), THREADS);
+        Segments segments = approvals.segmentsOf(snapshot.holdings());
+        CompletableFuture<List<Verdict>> left = evaluation;
+        for (Snapshot rows : snapshot.withEachLender()) {
+            Rules rules = new Rules(threshold).forPeopleWith(rows.rowsPerPerson(work.bases()));
+            IntPredicate leaves = i -> i >= probes
+                    && (rows.version().equals(snapshot.version())
+                            || rows.isLinked(work.fragments().get(i).cohort().base()));
+            left = left.thenCompose(verdicts -> checks.run(
+                    workspace -> new PartJudge(
+                                    rows, segments, screen, new PartRules(rules.threshold()), checks, workspace)
+                            .overrule(verdicts, fragments, leaves),
+                    Collections.nCopies(verdicts.size(), new Verdict.Refused(Refusal.TOO_LARGE))));
+        }
+        return left;
     }
 }

@@ -150,8 +150,12 @@ final class Segments {
         return stored(RecipeColumn.of(recipe, 0)).flatMap(this::cutsOf).orElse(List.of());
     }
 
+    /** The column {@code found} of a linked dataset needs no declaring. */
     private Optional<List<Double>> cutsOf(StoredColumn column) {
-        return policy.cutsOf(column.dataset(), declarationOf(column).name());
+        Holding holding = holdings.get(column.dataset());
+        return holding.isLinked() && column.equals(StoredColumn.foundIn(holding))
+                ? Optional.of(List.of())
+                : policy.cutsOf(column.dataset(), declarationOf(column).name());
     }
 
     private Column declarationOf(StoredColumn column) {

@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 
 /**
@@ -18,6 +20,7 @@ import org.larkspur.algebra.id.SiteId;
  * @param needsApprovals whether the policy, as it stands, admits only some scripts
  * @param currency that of its amounts, or empty
  * @param trial whether it takes an export without a control total, a currency or stated kinds
+ * @param isLinked whether the policy, as it stands, names a dataset under {@code links}
  */
 public record StoreSettings(
         SiteId site,
@@ -30,7 +33,36 @@ public record StoreSettings(
         List<Path> logFolders,
         BooleanSupplier needsApprovals,
         String currency,
-        boolean trial) {
+        boolean trial,
+        Predicate<DatasetName> isLinked) {
+    /** For a store that links nothing. */
+    public StoreSettings(
+            SiteId site,
+            Path folder,
+            Path archiveFolder,
+            Secret keyDigestSecret,
+            Secret siteSecret,
+            IntSupplier threshold,
+            Duration grace,
+            List<Path> logFolders,
+            BooleanSupplier needsApprovals,
+            String currency,
+            boolean trial) {
+        this(
+                site,
+                folder,
+                archiveFolder,
+                keyDigestSecret,
+                siteSecret,
+                threshold,
+                grace,
+                logFolders,
+                needsApprovals,
+                currency,
+                trial,
+                _ -> false);
+    }
+
     /** For a trial's store that has no boundary log beside it, and admits any script. */
     public StoreSettings(
             SiteId site,
