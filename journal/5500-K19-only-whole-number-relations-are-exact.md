@@ -30,6 +30,9 @@ twice, a twelfth, a million times, a rate of 1.0873, `1.8 x + 32.5`, all levels 
 **What failed.** The last was refused before this change too, with a drift of 1.8e-9: the flag's share of the standardized relation is 1e-8, and has eight digits in X'X. I put the whole multiples into the basis, and the drift
 only fell to 4.6e-10. The rest was the intercept, into which the relation's large multiples cancel. The relation now goes to raw units directly, with its exact constant.
 
-**Cost.** A column that is an irrational or long multiple of another, and a relation that holds through a fill or a weight of evidence, are fitted as stored. With a weak penalty they are then refused.
+Then a total that is missing together with its parts could no longer be cross-validated, with a drift of 1.2e-7. That job computes its own fills, so the perturbed runs moved each mean by itself, and the filled rows
+broke the relation. Exact means keep it. So a row whose terms are all within 2^-36 of their means may miss by as much. Duplicated text columns, as levels or as weights of evidence, needed nothing.
+
+**Cost.** A column that is an irrational or long multiple of another is fitted as stored. So is a relation that needs a long multiple of a flag for gaps, as a median's fill may. With a weak penalty they are then refused.
 
 **Tests.** `test_slopes.py`.

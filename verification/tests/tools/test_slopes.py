@@ -31,6 +31,7 @@ def _loans() -> pd.DataFrame:
     return loans.assign(
         **{f"off{digits}": gross + y / 10**digits for digits in OFFSETS},
         term=random.choice(["long", "short"], ROWS),
+        **{f"some_{name}": loans[name].mask(row % 5 == 0) for name in ("gross", "net", "interest")},
         one=1,
         twice=2 * net,
         monthly=gross / 12,
@@ -136,3 +137,12 @@ def test_columns_that_depend_exactly_share_their_slopes(client, kind, column):
         curvature = LOANS.one.to_numpy() if kind is Ridge else mean * (1 - mean)
         w += np.linalg.solve(design.T * curvature @ design + penalty, design.T @ (LOANS.y - mean) - penalty @ w)
     assert norm(model.coef_ - shortest @ w[:-1]) < 1e-9 * norm(model.coef_)
+
+
+def test_a_total_that_is_missing_with_its_parts_can_be_cross_validated(client):
+    """Each fold's job fills the gaps with means of its own, which are rounded."""
+    columns = ["some_gross", "some_net", "some_interest"]
+    found = larkspur.cross_validate(LogisticRegression(impute="mean", client=client), "loans", "y", columns, cv=5)
+    for model in found.estimators:
+        total, *parts = model.summary().coefficient[columns]
+        assert total == pytest.approx(sum(parts), rel=1e-9, abs=0)
