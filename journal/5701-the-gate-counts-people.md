@@ -21,10 +21,14 @@ range's own snapshot, with that range's history, as a lender judges its own rows
 count of gaps was refused, and the library filled with a median and warned. A set that has only misses now needs no new rows. Its first form, "no new rows is fine if all changes
 are known", was wrong: a set may have had one new row in the version before, which nobody was told.
 
+**Found by reading.** A masked product knew the lender's batches, but not the partner's rewrites. Of two products, before and after misses became hits, the difference in a lender's flag
+could be one person's score. The range's new rows are now a part of their own in the secret count. That costs honest work: after few misses have become hits, a lender's rare flag is
+refused until that lender has appended enough such rows.
+
 ## What is left
 
 - K31 stays for a dataset that does not name its borrowers. The site cannot know.
 - Rule 7 and the least batch count rows at a lender.
-- A masked product knows the lender's batches, but not the partner's rewrites. Of two products, before and after misses became hits, the difference in a lender's rare flag may be one person's.
-  That was so for any rewrite at a partner, but linking makes it a monthly event.
+- A product of two partners' linked datasets is not divided by either's new rows. Nor is one with a dataset that is not linked.
+- Beyond 32,768 new rows, a rewrite records only a sample of them.
 - `least_lenders` at a partner does not count ranges.

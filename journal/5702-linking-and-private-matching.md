@@ -37,3 +37,12 @@ The mode is refused if steps up outnumber steps down, or the reverse, by a fifth
 
 The partner answers no more points than the lender has rows, and not only its new ones. The lender states that number itself, so the limit stops a mistake and not a cheat.
 
+## Measured
+
+Once, on three cores that four sites and a coordinator shared, while the machine ran other work. The partner had 1,275,219 people with four columns, and three lenders had 720,000 rows, linked openly.
+The partner was killed with SIGKILL four seconds into the links. All three were made 12 s after it was started again, of which its start took about 4. A joined ridge on two of the lenders then agreed with
+a pooled left join to 1e-14, and a joined logit to 1e-11.
+
+There is no benchmark yet. From the rates above, a first private link of 2.1 million borrowers and as many people takes about 1,300 s of CPU, or 80 s on 16 cores, against a target of 60.
+The map of 13 µs would make it about 50 s.
+

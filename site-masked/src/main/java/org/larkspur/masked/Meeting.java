@@ -9,6 +9,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongPredicate;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.SiteId;
@@ -30,6 +31,7 @@ import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.policy.PartRule;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.scan.Request;
+import org.larkspur.site.store.RowHistory;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -168,8 +170,22 @@ final class Meeting {
         return policy.needsApprovals()
                 ? new RowParts(
                         PartRule.partOfEachRow(assignment.side().cohort(), policy, snapshot),
-                        assignment.calls() ? base().history().batches() : List.of())
+                        assignment.calls() ? base().history().batches() : List.of(),
+                        newInLinkedRange())
                 : RowParts.ONE;
+    }
+
+    /** A linked range also changes when its partner publishes, of which the lender knows nothing. */
+    private LongPredicate newInLinkedRange() {
+        Snapshot range = snapshot.byLender().get(assignment.peer());
+        List<RowHistory> rewrites = RowExpr.datasetsOf(assignment.side().roots()).stream()
+                .filter(dataset -> range != null && range.isLinked(dataset))
+                .map(dataset -> range.tables().get(dataset).history())
+                .filter(history -> !history.witnesses().isEmpty())
+                .toList();
+        return rewrites.isEmpty()
+                ? _ -> false
+                : row -> rewrites.stream().anyMatch(history -> history.hidesChanges(row));
     }
 
     /** Evaluates expressions on the rows that meet the peer's. */

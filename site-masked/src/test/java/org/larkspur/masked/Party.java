@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
@@ -43,6 +44,8 @@ import org.larkspur.site.scan.PassResult;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanConsumer;
+import org.larkspur.site.store.People;
+import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -63,6 +66,9 @@ final class Party implements AutoCloseable {
 
     /** A product's pass waits for its turn in the scan until then. Other jobs' passes do not. */
     volatile CompletableFuture<?> queuedUntil = CompletableFuture.completedFuture(null);
+
+    /** As a site does that needs approvals. */
+    volatile boolean recordsChanges;
 
     private final Path root;
     private final SiteStore store;
@@ -94,7 +100,17 @@ final class Party implements AutoCloseable {
         Secret secret = new Secret(Files.writeString(root.resolve("secret"), "known to all the sites"));
         store = SiteStore.open(
                 new StoreSettings(
-                        id, root.resolve("state"), root.resolve("marks"), secret, secret, () -> 50, Duration.ZERO),
+                        id,
+                        root.resolve("state"),
+                        root.resolve("marks"),
+                        secret,
+                        secret,
+                        () -> 50,
+                        Duration.ZERO,
+                        List.of(),
+                        () -> recordsChanges,
+                        "",
+                        true),
                 Map.of(DATA, sourceOf(rows, keys)));
         log = BoundaryLog.open(id, logFolder(), root.resolve("log-copy"));
         evaluator = new Evaluator(
@@ -127,6 +143,18 @@ final class Party implements AutoCloseable {
 
     void publish(Matrix rows) throws IOException {
         store.publish(Map.of(DATA, sourceOf(rows, row -> row)));
+    }
+
+    /** With the keys for borrowers. */
+    void linkWith(Party lender) throws IOException {
+        try (Pin lent = lender.store.pinCurrent()) {
+            KeyDigest keys = lent.snapshot().tables().get(DATA).holding().keys();
+            store.linking()
+                    .link(
+                            DATA,
+                            new People.Lent(lender.id, DATA, lender.version(), keys, ""),
+                            lender.store.linking().borrowersOf(lent, DATA));
+        }
     }
 
     DataVersion version() {

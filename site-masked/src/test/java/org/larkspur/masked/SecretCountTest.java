@@ -185,6 +185,36 @@ class SecretCountTest {
         assertRefused(Refusal.FEW_SHARED_ROWS);
     }
 
+    /** The products before and after could be subtracted. */
+    @Test
+    void underApprovalsALendersFlagNeedsEnoughOfTheMissesThatHaveBecomeHits(@TempDir Path root) throws Exception {
+        List<Party> usual = List.of(lender, partner);
+        Authority authority = Authority.create();
+        Map<SiteId, InetSocketAddress> host = Map.of(new SiteId("partner"), Tap.freeAddress());
+        Matrix rows = table(ROWS, 4, (row, col) -> col == 0 ? row : Math.sin(row + col));
+        try (Party bureau =
+                        new Party(root, authority.issueToSite("partner"), host, table(2000, 4, rows::get), row -> row);
+                Party north = new Party(root, authority.issueToSite("lender"), host, rows, row -> row)) {
+            lender = north;
+            partner = bureau;
+            bureau.recordsChanges = true;
+            bureau.adopt(SitePolicy.OPEN.withMaskedJoins(Set.of("*"), Set.of()).withScripts(Set.of()));
+            bureau.linkWith(north);
+            bureau.publish(table(2500, 4, rows::get));
+            RowExpr score = RowExpr.source(Party.DATA, 5).select(1);
+            bureau.bring(score.map(UnaryOp.IS_NAN).choose(RowExpr.constant(0.25), score), ONE);
+
+            north.bring(between(1500, 2050), ONE);
+            assertThat(build().replies()).hasOnlyElementsOfType(Wire.Share.class);
+
+            north.bring(between(1500, 2001), ONE);
+            assertThat(build().replies()).containsOnly(Refusal.FEW_SHARED_ROWS);
+        } finally {
+            lender = usual.getFirst();
+            partner = usual.getLast();
+        }
+    }
+
     @Test
     void underApprovalsAPartnersFlagNeedsEnoughRowsInEachFold() throws Exception {
         Set<String> all = Set.of("*");

@@ -30,6 +30,7 @@ public final class Aspects {
     private static final int MOST_FACTORS = 8192;
 
     private final MaskedOperand operand;
+    private final RowParts parts;
     private final List<RowExpr> extras;
     private final int factors;
     private final int[] raw;
@@ -37,7 +38,8 @@ public final class Aspects {
     /** For each raw cell, the position of its value, counted from the first plain column. */
     private final int[] origins;
 
-    Aspects(MaskedOperand operand, RowExpr part) {
+    Aspects(MaskedOperand operand, RowParts parts) {
+        this.parts = parts;
         this.operand = operand;
         this.extras = new ArrayList<>(InnerFilter.vectorsIn(
                 List.of(operand.side().left(), operand.side().weight())));
@@ -46,7 +48,7 @@ public final class Aspects {
             throw Declined.because(Refusal.TOO_LARGE);
         }
         int[] unshifted = unshift();
-        extras.add(part);
+        extras.add(parts.number());
         int[] moved = IntStream.range(0, columns())
                 .filter(col -> unshifted[col] != col || operand.pivots()[col] != 0)
                 .toArray();
@@ -104,6 +106,7 @@ public final class Aspects {
         public double[] next() {
             System.arraycopy(rows.next(), 0, row, 0, operand.cols());
             rows.copy(row, cells());
+            row[row.length - 2] = 2 * row[row.length - 2] + (parts.isNew().test((long) position) ? 1 : 0);
             row[row.length - 1] = position++;
             double weight = row[columns()];
             for (int index = 0; index < origins.length; index++) {

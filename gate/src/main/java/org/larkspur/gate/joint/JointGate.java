@@ -119,7 +119,7 @@ public final class JointGate {
     }
 
     Survey survey(MaskedOperand operand) throws InterruptedException {
-        return new Survey(new Aspects(operand, parts.number()), shape, rules, parts.batches(), throttle);
+        return new Survey(new Aspects(operand, parts), shape, rules, parts.batches(), throttle);
     }
 
     /** Empty once every cell is certified. Otherwise an order for the supplies of the count that this takes. */

@@ -1,6 +1,7 @@
 package org.larkspur.gate.joint;
 
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.larkspur.algebra.rows.RowExpr;
 
 /**
@@ -9,7 +10,8 @@ import org.larkspur.algebra.rows.RowExpr;
  *
  * @param number gives each row the number of its part, which is whole and not negative
  * @param batches the first row that is new since each earlier version, in order
+ * @param isNew by position, the rows that are new since a version that changed rows in place. They divide each part in two
  */
-public record RowParts(RowExpr number, List<Long> batches) {
-    public static final RowParts ONE = new RowParts(RowExpr.constant(0), List.of());
+public record RowParts(RowExpr number, List<Long> batches, LongPredicate isNew) {
+    public static final RowParts ONE = new RowParts(RowExpr.constant(0), List.of(), _ -> false);
 }
