@@ -52,6 +52,12 @@ ranges again within that publication, from the borrowers that they hold, and ref
 **Wrong guess.** I made a privately matched range again in the same way, from its old hits, to be replaced once the lender had matched anew. No job could use that table, but rule 7
 remembered it, and refused the real one: "differs from an earlier version in 49 rows". Now such a range stays as it is, marked stale, and is in no snapshot.
 
+That moved a refusal from the publication to the next match: a file with new scores and some new people was accepted, and then no lender could be linked. So if the cells of people who
+were found change, the range of those people alone is judged first, and thrown away.
+
+A range's keys are positions. After an append among a lender's old keys, `RowChanges` compared each row with a stranger's, and took it for new only if no column agreed. Too few gaps were left
+among the new rows to be counted. It now looks at the borrowers.
+
 ## What is left
 
 - `generate` and the demo still make keys in ranges.

@@ -54,11 +54,14 @@ record LinkedRange(StoreSettings settings, TableDirectory directory, TableImport
     /** Those of a table's columns that came from its owner's file, and that a job can read. */
     static Schema delivered(Schema stored) {
         List<Column> visible = BorrowerColumns.without(stored).columns();
+        return new Schema(visible.subList(0, visible.size() - (isRange(stored) ? 1 : 0)));
+    }
+
+    static boolean isRange(Schema stored) {
+        List<Column> visible = BorrowerColumns.without(stored).columns();
         return BorrowerColumns.areIn(stored)
-                        && visible.size() > 1
-                        && visible.getLast().equals(FOUND)
-                ? new Schema(visible.subList(0, visible.size() - 1))
-                : new Schema(visible);
+                && visible.size() > 1
+                && visible.getLast().equals(FOUND);
     }
 
     /**

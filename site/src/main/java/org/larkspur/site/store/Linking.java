@@ -37,6 +37,7 @@ public final class Linking {
         void the(Tables tables) throws IOException;
     }
 
+    private final Publisher publisher;
     private final StoreSettings settings;
     private final TableDirectory directory;
     private final Versions versions;
@@ -46,15 +47,10 @@ public final class Linking {
     private final LinkedRange ranges;
     private final Set<LinkTerms.Failure> failures = ConcurrentHashMap.newKeySet();
 
-    Linking(
-            StoreSettings settings,
-            TableDirectory directory,
-            TableImporter importer,
-            Versions versions,
-            Publish publish,
-            Runnable announce) {
-        this.settings = settings;
-        this.directory = directory;
+    Linking(Publisher publisher, TableImporter importer, Versions versions, Publish publish, Runnable announce) {
+        this.publisher = publisher;
+        this.settings = publisher.settings();
+        this.directory = publisher.directory();
         this.versions = versions;
         this.publish = publish;
         this.announce = announce;
@@ -168,13 +164,34 @@ public final class Linking {
         List<Part> fresh = new ArrayList<>();
         for (Part range : old) {
             People.Lent lent = range.people().link().orElseThrow().lent();
-            fresh.addAll(
-                    lent.matchedWith().isEmpty() || lent.matchedWith().equals(people)
-                            ? ranges.make(
-                                    source, lent, StoredBorrowers.of(directory.table(range.table()), range.dataset()))
-                            : List.of(range.with(range.people().stale())));
+            List<Part> made =
+                    ranges.make(source, lent, StoredBorrowers.of(directory.table(range.table()), range.dataset()));
+            if (lent.matchedWith().isEmpty() || lent.matchedWith().equals(people)) {
+                fresh.addAll(made);
+            } else {
+                requireLawfulChange(made, served);
+                fresh.add(range.with(range.people().stale()));
+            }
         }
         return judged(served, source.dataset(), fresh);
+    }
+
+    /**
+     * If the next match were refused, its lender could not be joined at all. So a change to the cells of people who were found before
+     * must pass without the help of any who may be found then.
+     *
+     * @param made a range and its list, of the people who were found before
+     */
+    private void requireLawfulChange(List<Part> made, Publication served) throws IOException {
+        Part list = made.getLast();
+        SegmentedTable before =
+                directory.table(served.part(list.dataset()).orElseThrow().table());
+        if (new RowCounts(directory, publisher.restorer())
+                        .between(before, directory.table(list.table()), list.dataset())
+                        .altered()
+                > 0) {
+            publisher.prepare(versions, made, _ -> {});
+        }
     }
 
     /** All the ranges and lists of the dataset, with the fresh ones in the place of those that are served. */

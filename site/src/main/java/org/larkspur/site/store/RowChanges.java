@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Column;
+import org.larkspur.ingest.BorrowerColumns;
+import org.larkspur.ingest.BorrowerHash;
 
 /** Compares two versions of a table row by row, in the columns that both have, and with levels in place of their codes. */
 final class RowChanges {
@@ -22,6 +24,7 @@ final class RowChanges {
     private final SegmentedTable before;
     private final SegmentedTable after;
     private final List<String> columns;
+    private final boolean isRange;
 
     /** Every so many of the new rows. */
     private final List<Row> sample = new ArrayList<>();
@@ -33,6 +36,7 @@ final class RowChanges {
     private RowChanges(SegmentedTable before, SegmentedTable after) {
         this.before = before;
         this.after = after;
+        this.isRange = LinkedRange.isRange(before.schema()) && LinkedRange.isRange(after.schema());
         this.columns = LinkedRange.delivered(after.schema()).names().stream()
                 .filter(before.schema().names()::contains)
                 .toList();
@@ -72,7 +76,8 @@ final class RowChanges {
                 Rows fresh = new Rows(after)) {
             while (old.cursor.hasRow() || fresh.cursor.hasRow()) {
                 int order = old.compareTo(fresh);
-                long differing = order == 0 ? differing(old.cells(), fresh.cells()) : columns.size();
+                long differing =
+                        order == 0 && old.isOfPersonOf(fresh) ? differing(old.cells(), fresh.cells()) : columns.size();
                 keepsOldRows &= differing == 0 || !old.cursor.hasRow();
                 if (order <= 0) {
                     // Among a few codes, rows are alike by chance.
@@ -127,6 +132,18 @@ final class RowChanges {
             return cursor.hasRow() && other.cursor.hasRow()
                     ? Long.compare(cursor.key(), other.cursor.key())
                     : Boolean.compare(other.cursor.hasRow(), cursor.hasRow());
+        }
+
+        /** A linked range has positions for keys, so only its borrowers tell whether a row has taken another's place. */
+        boolean isOfPersonOf(Rows other) {
+            for (int back = BorrowerColumns.COUNT;
+                    isRange && back > BorrowerColumns.COUNT - BorrowerHash.CELLS;
+                    back--) {
+                if (cursor.cell(declared.size() - back) != other.cursor.cell(other.declared.size() - back)) {
+                    return false;
+                }
+            }
+            return true;
         }
 
         double[] cells() {

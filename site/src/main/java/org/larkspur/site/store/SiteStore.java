@@ -168,8 +168,13 @@ public final class SiteStore implements AutoCloseable {
         this.missed = new MissedPublication(files, settings.archiveFolder());
         this.archive = new VersionArchive(settings.archiveFolder(), files);
         this.importer = new TableImporter(directory, archive, settings);
-        this.linking = new Linking(settings, directory, importer, versions, this::publishLinks, ledger::announce);
         this.restorer = new TableRestorer(directory, archive, importer, settings.keyDigestSecret());
+        this.linking = new Linking(
+                new Publisher(settings, directory, archive, restorer),
+                importer,
+                versions,
+                this::publishLinks,
+                ledger::announce);
         this.appender = new TableAppender(directory, archive, importer, restorer, settings.keyDigestSecret());
         this.recorder = new VersionRecorder(settings, directory, archive, restorer, versions, files, missed);
     }

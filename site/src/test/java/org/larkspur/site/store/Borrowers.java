@@ -34,6 +34,10 @@ public final class Borrowers {
 
     /** As if that lender had given these borrowers for the partner's {@link #BUREAU}. */
     public static void link(SiteStore partner, String lender, IntStream people) throws IOException {
+        link(partner, lender, people, "");
+    }
+
+    static void link(SiteStore partner, String lender, IntStream people, String matchedWith) throws IOException {
         int[] all = people.toArray();
         partner.linking()
                 .link(
@@ -43,7 +47,7 @@ public final class Borrowers {
                                 new DatasetName("loans"),
                                 new DataVersion("v" + all.length),
                                 new KeyDigest(0, all.length),
-                                ""),
+                                matchedWith),
                         RowSource.of(BorrowerHash.CELLS, sink -> {
                             double[] cells = new double[BorrowerHash.CELLS];
                             for (int position = 0; position < all.length; position++) {

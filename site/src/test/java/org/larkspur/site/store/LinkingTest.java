@@ -20,6 +20,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,8 @@ class LinkingTest {
 
     @TempDir
     Path root;
+
+    private boolean needsApprovals;
 
     @Test
     void aLinkedDatasetIsALeftJoinOfTheLendersThatAJobNames() throws IOException {
@@ -157,6 +160,46 @@ class LinkingTest {
     }
 
     @Test
+    void underApprovalsAChangeThatNoPrivateMatchCouldPassIsRefusedAtOnce() throws IOException {
+        needsApprovals = true;
+        try (SiteStore store = SiteStore.open(settings(), Map.of(BUREAU, withFlag(3000, 0)))) {
+            try (Pin pin = store.pinCurrent()) {
+                link(store, "north", IntStream.range(0, 1000), store.linking().peopleOf(pin, BUREAU));
+            }
+            Snapshot before = store.current();
+
+            assertThatThrownBy(() -> store.publish(Map.of(BUREAU, withFlag(3500, 1))))
+                    .hasMessageContainingAll("bureau@north", "only 0 new rows");
+            assertThat(store.current()).isSameAs(before);
+
+            store.publish(Map.of(BUREAU, withFlag(3500, 0)));
+            assertThat(store.current().isLinked(BUREAU)).isFalse();
+        }
+    }
+
+    @Test
+    void rowsThatALenderAddsAmongItsOldOnesAreAllNew() throws IOException {
+        needsApprovals = true;
+        try (SiteStore store = SiteStore.open(settings(), Map.of(BUREAU, withFlag(3000, 0)))) {
+            link(store, "north", IntStream.range(0, 1000).filter(person -> person % 5 > 0));
+            link(store, "north", IntStream.range(0, 1000));
+
+            assertThat(store.current().tables().get(BUREAU).history().witnesses())
+                    .isEqualTo(
+                            LongStream.range(0, 200).map(row -> 5 * row).boxed().toList());
+        }
+    }
+
+    /** The keys are the borrowers. */
+    private static RowSource withFlag(int people, double shift) {
+        return RowSource.of(Schema.numeric(List.of("score", "flag")), sink -> {
+            for (int person = 0; person < people; person++) {
+                sink.accept(person, new double[] {person + shift, person % 2}, 0);
+            }
+        });
+    }
+
+    @Test
     void aPersonsRowsAreCountedOverAllTheRangesOfAJob() throws IOException {
         try (SiteStore store = open()) {
             link(store, "north", IntStream.concat(IntStream.range(0, 100), IntStream.of(1)));
@@ -233,22 +276,24 @@ class LinkingTest {
     }
 
     private SiteStore open() throws IOException {
+        return SiteStore.open(settings(), export("first", KNOWN));
+    }
+
+    private StoreSettings settings() throws IOException {
         StoreSettings plain = new Disks(root).settings(Duration.ZERO);
-        return SiteStore.open(
-                new StoreSettings(
-                        plain.site(),
-                        plain.folder(),
-                        plain.archiveFolder(),
-                        plain.keyDigestSecret(),
-                        plain.siteSecret(),
-                        plain.threshold(),
-                        plain.grace(),
-                        List.of(),
-                        () -> false,
-                        "",
-                        true,
-                        BUREAU::equals),
-                export("first", KNOWN));
+        return new StoreSettings(
+                plain.site(),
+                plain.folder(),
+                plain.archiveFolder(),
+                plain.keyDigestSecret(),
+                plain.siteSecret(),
+                plain.threshold(),
+                plain.grace(),
+                List.of(),
+                () -> needsApprovals,
+                "",
+                true,
+                BUREAU::equals);
     }
 
     private Path export(String name, IntPredicate people) throws IOException {
