@@ -4,14 +4,17 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.ColumnsRead;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.RowStream;
@@ -168,8 +171,24 @@ final class Meeting {
         return policy.needsApprovals()
                 ? new RowParts(
                         PartRule.partOfEachRow(assignment.side().cohort(), policy, snapshot),
-                        assignment.calls() ? base().history().batches() : List.of())
+                        assignment.calls() ? base().history().batches() : List.of(),
+                        present())
                 : RowParts.ONE;
+    }
+
+    /** A lender may well have a flag or a segment for the borrowers whom its partner lacks, with a few exceptions. */
+    private List<RowExpr> present() {
+        return ColumnsRead.by(assignment.side().roots()).entrySet().stream()
+                .filter(read ->
+                        snapshot.isLinked(read.getKey()) && !read.getValue().isEmpty())
+                .sorted(Map.Entry.comparingByKey())
+                .map(read -> RowExpr.source(
+                                read.getKey(),
+                                snapshot.tables().get(read.getKey()).cols())
+                        .select(read.getValue().stream().toArray())
+                        .map(UnaryOp.IS_NAN)
+                        .map(UnaryOp.NOT))
+                .toList();
     }
 
     /** Evaluates expressions on the rows that meet the peer's. */

@@ -23,6 +23,7 @@ import org.larkspur.gate.view.ColumnView;
  *   <li>the plain columns, with no weight or pivot;
  *   <li>the factors that may be filters inside the operand;
  *   <li>the datasets' own columns behind the shifts. Undoing a shift by arithmetic would leave dust for zeros;
+ *   <li>whether each of some stored columns has a value;
  *   <li>the row's part, and its position in the product.
  * </ol>
  */
@@ -32,12 +33,13 @@ public final class Aspects {
     private final MaskedOperand operand;
     private final List<RowExpr> extras;
     private final int factors;
+    private final int beforePresence;
     private final int[] raw;
 
     /** For each raw cell, the position of its value, counted from the first plain column. */
     private final int[] origins;
 
-    Aspects(MaskedOperand operand, RowExpr part) {
+    Aspects(MaskedOperand operand, RowParts parts) {
         this.operand = operand;
         this.extras = new ArrayList<>(InnerFilter.vectorsIn(
                 List.of(operand.side().left(), operand.side().weight())));
@@ -46,7 +48,9 @@ public final class Aspects {
             throw Declined.because(Refusal.TOO_LARGE);
         }
         int[] unshifted = unshift();
-        extras.add(part);
+        this.beforePresence = extraCols();
+        extras.addAll(parts.present());
+        extras.add(parts.number());
         int[] moved = IntStream.range(0, columns())
                 .filter(col -> unshifted[col] != col || operand.pivots()[col] != 0)
                 .toArray();
@@ -80,6 +84,11 @@ public final class Aspects {
     IntStream factors() {
         int first = cells() + columns();
         return IntStream.concat(IntStream.of(columns()), IntStream.range(first, first + factors));
+    }
+
+    IntStream presences() {
+        int first = cells() + columns();
+        return IntStream.range(first + beforePresence, first + extraCols() - 1);
     }
 
     static int partOf(double[] row) {

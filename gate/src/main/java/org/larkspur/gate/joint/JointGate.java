@@ -119,7 +119,7 @@ public final class JointGate {
     }
 
     Survey survey(MaskedOperand operand) throws InterruptedException {
-        return new Survey(new Aspects(operand, parts.number()), shape, rules, parts.batches(), throttle);
+        return new Survey(new Aspects(operand, parts), shape, rules, parts.batches(), throttle);
     }
 
     /** Empty once every cell is certified. Otherwise an order for the supplies of the count that this takes. */
@@ -199,6 +199,7 @@ public final class JointGate {
     /** Whether a sum over the rows in both sets follows from the product and others that may leave. */
     private static boolean divides(Outline.RowSet one, Outline.RowSet other) {
         return (isFiltered(one) && (isFiltered(other) || has(other, Outline.Role.SUPPORT)))
+                || (has(one, Outline.Role.PRESENT) && (isFiltered(other) || has(other, Outline.Role.SUPPORT)))
                 || (has(one, Outline.Role.OTHER_CODES) && has(other, Outline.Role.COHORT));
     }
 

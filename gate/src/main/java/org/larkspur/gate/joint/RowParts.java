@@ -9,7 +9,8 @@ import org.larkspur.algebra.rows.RowExpr;
  *
  * @param number gives each row the number of its part, which is whole and not negative
  * @param batches the first row that is new since each earlier version, in order
+ * @param present stored columns, as 1 where they have a value. A fill is known, so only those rows hide one another in a cell
  */
-public record RowParts(RowExpr number, List<Long> batches) {
-    public static final RowParts ONE = new RowParts(RowExpr.constant(0), List.of());
+public record RowParts(RowExpr number, List<Long> batches, List<RowExpr> present) {
+    public static final RowParts ONE = new RowParts(RowExpr.constant(0), List.of(), List.of());
 }

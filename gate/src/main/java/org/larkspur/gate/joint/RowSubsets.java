@@ -63,6 +63,7 @@ final class RowSubsets {
         }
         add(RowSubset.differing(aspects, aspects.columns(), 0), Outline.Role.COHORT);
         add(RowSubset.outside(aspects), Outline.Role.OUTSIDE);
+        aspects.presences().forEach(aspect -> add(RowSubset.differing(aspects, aspect, 0), Outline.Role.PRESENT));
         for (Levels some : levels) {
             some.sets(aspects)
                     .forEach(set -> add(set, some.isFilter() ? Outline.Role.LEVEL : Outline.Role.OTHER_CODES));
