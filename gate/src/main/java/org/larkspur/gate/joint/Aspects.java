@@ -23,6 +23,7 @@ import org.larkspur.gate.view.ColumnView;
  *   <li>the plain columns, with no weight or pivot;
  *   <li>the factors that may be filters inside the operand;
  *   <li>the datasets' own columns behind the shifts. Undoing a shift by arithmetic would leave dust for zeros;
+ *   <li>whether each of some stored columns has a value;
  *   <li>the row's part, and its position in the product.
  * </ol>
  */
@@ -33,6 +34,7 @@ public final class Aspects {
     private final RowParts parts;
     private final List<RowExpr> extras;
     private final int factors;
+    private final int beforePresence;
     private final int[] raw;
 
     /** For each raw cell, the position of its value, counted from the first plain column. */
@@ -48,6 +50,8 @@ public final class Aspects {
             throw Declined.because(Refusal.TOO_LARGE);
         }
         int[] unshifted = unshift();
+        this.beforePresence = extraCols();
+        extras.addAll(parts.present());
         extras.add(parts.number());
         int[] moved = IntStream.range(0, columns())
                 .filter(col -> unshifted[col] != col || operand.pivots()[col] != 0)
@@ -82,6 +86,11 @@ public final class Aspects {
     IntStream factors() {
         int first = cells() + columns();
         return IntStream.concat(IntStream.of(columns()), IntStream.range(first, first + factors));
+    }
+
+    IntStream presences() {
+        int first = cells() + columns();
+        return IntStream.range(first + beforePresence, first + extraCols() - 1);
     }
 
     static int partOf(double[] row) {
