@@ -4,14 +4,18 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongPredicate;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.ColumnsRead;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.RowStream;
@@ -30,6 +34,7 @@ import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.policy.PartRule;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.scan.Request;
+import org.larkspur.site.store.RowHistory;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -168,8 +173,38 @@ final class Meeting {
         return policy.needsApprovals()
                 ? new RowParts(
                         PartRule.partOfEachRow(assignment.side().cohort(), policy, snapshot),
-                        assignment.calls() ? base().history().batches() : List.of())
+                        assignment.calls() ? base().history().batches() : List.of(),
+                        newInLinkedRange(),
+                        present())
                 : RowParts.ONE;
+    }
+
+    /** A linked range also changes when its partner publishes, of which the lender knows nothing. */
+    private LongPredicate newInLinkedRange() {
+        Snapshot range = snapshot.byLender().get(assignment.peer());
+        List<RowHistory> rewrites = RowExpr.datasetsOf(assignment.side().roots()).stream()
+                .filter(dataset -> range != null && range.isLinked(dataset))
+                .map(dataset -> range.tables().get(dataset).history())
+                .filter(history -> !history.witnesses().isEmpty())
+                .toList();
+        return rewrites.isEmpty()
+                ? _ -> false
+                : row -> rewrites.stream().anyMatch(history -> history.hidesChanges(row));
+    }
+
+    /** A lender may well have a flag or a segment for the borrowers whom its partner lacks, with a few exceptions. */
+    private List<RowExpr> present() {
+        return ColumnsRead.by(assignment.side().roots()).entrySet().stream()
+                .filter(read ->
+                        snapshot.isLinked(read.getKey()) && !read.getValue().isEmpty())
+                .sorted(Map.Entry.comparingByKey())
+                .map(read -> RowExpr.source(
+                                read.getKey(),
+                                snapshot.tables().get(read.getKey()).cols())
+                        .select(read.getValue().stream().toArray())
+                        .map(UnaryOp.IS_NAN)
+                        .map(UnaryOp.NOT))
+                .toList();
     }
 
     /** Evaluates expressions on the rows that meet the peer's. */
