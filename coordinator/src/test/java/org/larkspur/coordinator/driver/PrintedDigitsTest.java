@@ -56,6 +56,27 @@ class PrintedDigitsTest {
         }
     }
 
+    /** The reference solves for the difference of the two close columns, which costs no digits. */
+    @Test
+    void soIsEachDigitOfANearlySingularSolution() throws InterruptedException {
+        Matrix exact = new Scripts(consortium(0), OPENING).pooled("""
+                E = cbind(one, x, 1e5 * (x + 1e-5 * sin(usd) - x)); B = solve(t(E) %*% E, t(E) %*% p)
+                B[3, 1] = 1e5 * B[3, 1]; B[2, 1] = B[2, 1] - B[3, 1]
+                """);
+        List<String> printed = printed(0, NEARLY_SINGULAR + "for (j in 1:3) print(as.scalar(b[j, 1]))");
+        for (int j = 0; j < 3; j++) {
+            assertThat(printed.get(j)).doesNotContain("?");
+            assertAgrees(printed.get(j), new BigDecimal(exact.get(j, 0)));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.65, 0.75})
+    void aShareCoversBothSidesOfItsTies(double limit) throws InterruptedException {
+        Matrix share = new Scripts(consortium(0), OPENING).pooled("B = mean(score > " + limit + ")");
+        assertAgrees(printed(0, "print(mean(score > 0.7))").getFirst(), new BigDecimal(share.get(0, 0)));
+    }
+
     private static void assertAgrees(String shown, BigDecimal exact) {
         Matcher inDoubt = IN_DOUBT.matcher(shown);
         BigDecimal value = new BigDecimal(inDoubt.matches() ? inDoubt.group(1) : shown);

@@ -1,15 +1,18 @@
 package org.larkspur.coordinator.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.testing.KnownIssue;
 
 /** Loops on columns like those of a loan tape, which are far from zero and closely related, make few passes. */
 class TapeLoopsTest {
@@ -52,6 +55,23 @@ class TapeLoopsTest {
 
         assertThat(consortium.roundTrips).isLessThan(FEW_ROUND_TRIPS);
         assertThat(RelativeError.of(scripts.pooled(script), result)).isLessThan(1e-9);
+    }
+
+    @Test
+    @KnownIssue(value = "K55: conjugate gradients that go on after converging make passes", symptom = "to be less than")
+    void soDoThoseThatGoOnAfterTheyHaveConverged() throws InterruptedException {
+        String script = """
+                X = A[, 5:8] - 700; B = matrix(0, 4, 1); residual = y; r = t(X) %*% residual; p = r; rr = sum(r * r)
+                for (i in 1:20) {
+                  q = X %*% p; alpha = rr / (sum(q ^ 2) + 12 * sum(p ^ 2))
+                  B = B + alpha * p; residual = residual - alpha * q; r = t(X) %*% residual - 12 * B
+                  previous = rr; rr = sum(r * r); p = r + (rr / previous) * p
+                }
+                """;
+
+        assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script)))
+                .isCloseTo(0, within(1e-9));
+        assertThat(consortium.roundTrips).isLessThan(FEW_ROUND_TRIPS);
     }
 
     /** In exact arithmetic the gradient shrinks for ever. In the rows it ends as their rounding. */
