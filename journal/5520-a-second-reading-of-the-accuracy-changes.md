@@ -30,8 +30,8 @@ After 12,000 turns they were 1.1e-12 and 8e-12. Carrying what each addition lose
 ## Tried, and held
 
 - **Carried products,** about 30 scripts: descents of up to 400 turns past convergence, with weights, changing masks and two labels; updates of 1e4 to 1e20 that cancel; whole numbers; NaN; a residual less itself;
-  several products and three loops at one call site. No result was beyond its estimate, and none was refused that passed without carrying. Carried scores have an estimate 100 times larger, at 2e-12.
-- **Printed digits,** 14 scripts: formats, lists, strings in strings, comparisons of text, and branches at ties and poles. No wrong digit stood in an unmarked line. A number in a string that `%.9s` or `%S` changes keeps all its digits, behind the line's `?`.
+  several products and three loops at one call site. No result was beyond its estimate, and none was refused that passed without carrying. Carried scores have an estimate 100 times larger, at 2e-12. Most of the cancelling scripts gave the same figures both ways, so a guard probably sent them to the rows.
+- **Printed digits,** a dozen scripts: formats, lists, strings in strings, comparisons of text, and branches at ties and poles. No wrong digit stood in an unmarked line. A number in a string that `%.9s` or `%S` changes keeps all its digits, behind the line's `?`.
   `print(ifelse(d > 0, 'up', 'down'))` at a tie is refused, and not marked.
 - **A2:** two scripts that clamp a chaotic result which is fed back were both refused.
 
