@@ -29,10 +29,12 @@ Only the first row's leak, and the fourth's bins, were seen. The others are reas
 | The same, by purpose | 1, 1, 1 | 5, 4, 10 |
 | Order unless risk tells more: the insurance flag | `A,E,G` `B` `C,F` `D` | `A,B` `C` `D-G` |
 
-A level that is thin in a segment joined the *largest* level. It now joins the nearest, as the site's own rule for rare levels has it.
+A level that may be counted, but not summed by, joined the *largest* level. It now joins the nearest, as the site's own rule for rare levels has it.
+That is by a reading of the code: the test that I wrote for it passed before too, since the partition had already pooled its level.
 
 **"Clearly more"** is an information value higher by a tenth, and by what chance gives: twice the levels over the events, or 0.02 where the rates come from samples of 50 events.
 My first try allowed 0.02 always. That cut the information value of `purpose` from 0.056 to 0.037, although its rates had been counted exactly.
+It is now 0.056 again. Of six tables of weights, one still lost: `purpose` in a segment, from 0.032 to 0.025.
 
 **The table's shape.** A line for each column and bin would have broken every program that reads `table[column]`. The table is instead the outer join of the separate calls, so it changes only where the columns' bins differ, and then warns.
 

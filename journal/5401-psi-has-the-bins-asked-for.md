@@ -24,7 +24,15 @@ With 2.5%, a count of delinquencies and a capped utilization were refused.
 
 **Exact edges.** A typed number must not reach the rows, or an analyst could search for one borrower's value. So an edge is exact if it equals one of the partition's, or if the partition's own probes have shown that no row lies between the two. 0.5 then passes for a count, and so does 996 before the code 997.
 
-**Cost.** Of 7 calls with edges on a drawn book of 86,000 loans under the library, 2 are refused, whose edges used to be moved.
+**Cost.** On a drawn book of 86,000 loans under the library:
+
+| Calls that pass | Before | After |
+|---|---|---|
+| `psi` of 17 ordinary columns | 17 | 16. A capped utilization has a bin of 30%, with about 4% beside the cap |
+| `psi` with edges | 7, two of them with moved edges | 5 |
+| `means` and `woe` | 23 | 23 |
+
+A small append leaves wide bins. After the tutorial's month of 2,000 loans, its model's lowest bin has 36% of a cohort, so the tutorial now gives edges.
 On the credit data, whose smallest lender has 1% of 200,000 rows, two calls of the tests are now refused with `bins=10`. A model's predictions in a quarter of the book have a bin of 20%, and `Job` has a level of about 5% pooled with the largest.
 
 **Tests.** `test_coarse_bins.py`, and `test_the_shift_that_they_hide_is_not_reported_as_none`.
