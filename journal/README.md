@@ -1009,5 +1009,15 @@ One entry for each bug, under its id.
 - [5300](5300-each-site-lists-a-datasets-holders.md) Each site lists a dataset's holders
 - [5301](5301-a-ledger-has-an-id.md) A ledger has an id
 - [5302](5302-U13-and-three-limits.md) U13, and three known issues that were limits
+- [5700](5700-a-partner-stores-a-range-for-each-lender.md) A partner stores a range for each lender
+- [5701](5701-the-gate-counts-people.md) The gate counts people
+- [5702](5702-linking-and-private-matching.md) The link's protocol, and private matching
+- [5703](5703-U9-U10-U11-E13-columns-with-gaps.md) U9, U10, U11, E13: a partner's columns with gaps
+- [5800](5800-the-joined-sum.md) The joined sum, as it was built
+- [5801](5801-one-fit-for-all-runs.md) One fit for all of a script's runs
 - [5004](5004-the-prepared-column.md) The interface of a prepared column
 - [5005](5005-the-certificate.md) The interface of a version's certified groups
+- [5006](5006-where-the-time-goes.md) Where the time goes
+- [5600](5600-what-filled-the-sites-heaps.md) What filled the sites' heaps, and how the policy is charged
+- [5601](5601-pairs-are-counted-from-bitmaps.md) Pairs of sets are counted from bitmaps, once for each version
+- [5602](5602-what-the-benchmarks-analysts-leave-out.md) What the benchmark's analysts leave out under approvals

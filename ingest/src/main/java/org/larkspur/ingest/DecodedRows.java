@@ -1,6 +1,7 @@
 package org.larkspur.ingest;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.larkspur.algebra.catalog.Schema;
 final class DecodedRows implements RowSource {
     private final FormatReader reader;
     private final Schema schema;
+    private final String borrower;
     private final List<String> skip;
     private final Map<String, Set<String>> rareValues;
     private final Set<String> notAmounts;
@@ -35,7 +37,9 @@ final class DecodedRows implements RowSource {
         this.totals = totals;
         this.reader = reader;
         this.schema = agreed.fit(reader.columns(), reader.partitions());
-        this.skip = agreed.skip();
+        this.borrower = agreed.borrower();
+        this.skip = Stream.concat(agreed.skip().stream(), Stream.of(borrower).filter(name -> !name.isEmpty()))
+                .toList();
         this.notAmounts = agreed.notAmountsAmong(schema.names());
         this.earlierColumns = Set.copyOf(agreed.usualOrder());
         this.rareAsListed = agreed.rare();
@@ -48,12 +52,12 @@ final class DecodedRows implements RowSource {
 
     @Override
     public List<String> columns() {
-        return schema.names();
+        return schema().names();
     }
 
     @Override
     public Schema schema() {
-        return schema;
+        return borrower.isEmpty() ? schema : BorrowerColumns.after(schema);
     }
 
     @Override
@@ -65,7 +69,7 @@ final class DecodedRows implements RowSource {
     public Map<String, String> currencies(String ofSite) throws IOException {
         Map<String, String> written = survey().units();
         reader.durations().forEach(column -> written.put(column, Currencies.DURATION));
-        written.keySet().retainAll(Set.copyOf(columns()));
+        written.keySet().retainAll(Set.copyOf(schema.names()));
         return CurrencyNames.atSite(written, notAmounts, ofSite);
     }
 
@@ -81,7 +85,7 @@ final class DecodedRows implements RowSource {
         if (!hasKinds) {
             PossibleDates.requireNone(
                     reader,
-                    columns().stream()
+                    schema.names().stream()
                             .filter(name -> !earlierColumns.contains(name))
                             .toList());
         }
@@ -89,7 +93,7 @@ final class DecodedRows implements RowSource {
 
     @Override
     public void sendTo(Sink sink) throws IOException {
-        Map<String, Format> formats = survey().byColumn(columns());
+        Map<String, Format> formats = survey().byColumn(schema.names());
         if (reader.format().dayZero() != null
                 && schema.columns().stream().noneMatch(column -> column.kind() == Column.Kind.DATE)) {
             throw new ImportException(
@@ -99,8 +103,9 @@ final class DecodedRows implements RowSource {
 
         long[] rows = {0};
         reader.read(
-                schema.columns().stream()
-                        .map(column -> fieldOf(column, formats.get(column.name())))
+                Stream.concat(
+                                schema.columns().stream().map(column -> fieldOf(column, formats.get(column.name()))),
+                                borrower.isEmpty() ? Stream.empty() : BorrowerColumns.fields(borrower, reader).stream())
                         .toList(),
                 (key, cells, from) -> {
                     rows[0]++;
@@ -127,6 +132,11 @@ final class DecodedRows implements RowSource {
                             .collect(Collectors.toSet()));
         });
         return absent;
+    }
+
+    /** See {@link SourceFiles#onePerBorrower}. */
+    RowSource onePerBorrower(Path scratch) throws IOException {
+        return borrower.isEmpty() ? this : new OnePerBorrower(this, reader, borrower, scratch);
     }
 
     private FormatSurvey survey() throws IOException {

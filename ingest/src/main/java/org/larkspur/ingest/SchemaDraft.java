@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
 
 /**
@@ -51,19 +52,34 @@ public final class SchemaDraft {
      */
     public static Map<Path, SchemaFile> of(
             List<Path> files, List<String> skip, Function<Path, Format> given, int threshold) throws IOException {
-        return new SchemaDraft(threshold).draft(files, skip, given);
+        return of(files, skip, "", given, threshold);
     }
 
-    private Map<Path, SchemaFile> draft(List<Path> files, List<String> skip, Function<Path, Format> given)
+    /** @param borrower the column of borrowers, or empty to take one that is named {@code borrower} if there is any */
+    public static Map<Path, SchemaFile> of(
+            List<Path> files, List<String> skip, String borrower, Function<Path, Format> given, int threshold)
             throws IOException {
+        return new SchemaDraft(threshold).draft(files, skip, borrower, given);
+    }
+
+    private Map<Path, SchemaFile> draft(
+            List<Path> files, List<String> skip, String stated, Function<Path, Format> given) throws IOException {
         open(files, given, Set.of());
         if (readers.values().stream().map(FormatReader::hasKeys).distinct().count() > 1) {
             // One site's KEY is the key if another's is spelt so, whichever comes first.
             open(files, given, Set.of(RowSource.KEY));
         }
+        String borrower = readers.values().stream()
+                .flatMap(reader -> reader.columns().stream())
+                .filter(name -> name.equalsIgnoreCase(stated.isEmpty() ? BorrowerColumns.USUAL_NAME : stated)
+                        && !skip.contains(name))
+                .findFirst()
+                .orElse(stated);
+        List<String> unread = Stream.concat(skip.stream(), Stream.of(borrower).filter(name -> !name.isEmpty()))
+                .toList();
         for (Path file : files) {
             try {
-                tallyText(file, skip);
+                tallyText(file, unread);
             } catch (ImportException e) {
                 throw e.in(file);
             }
@@ -111,7 +127,8 @@ public final class SchemaDraft {
                 drafts.put(
                         file,
                         new SchemaFile(columns, skip, rare.get(file), List.of())
-                                .withFormat(formatOf(file, kinds, skip)));
+                                .withBorrower(borrower)
+                                .withFormat(formatOf(file, kinds, unread)));
             } catch (ImportException e) {
                 throw e.in(file);
             }

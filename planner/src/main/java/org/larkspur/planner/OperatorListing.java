@@ -169,6 +169,12 @@ final class OperatorListing {
                                 .toList());
                 yield made;
             }
+            case PlanNode.JoinedPass pass -> {
+                long times = timesOf(pass.fragment(), aggregate);
+                times *= pass.gradients();
+                List<Row> steps = listRows(aggregate.written().roots(), line, times);
+                yield add(pass, line, "joined sum", shapeOf(pass.fragment()), steps, times);
+            }
             case PlanNode.Multiply _, PlanNode.Contract _ -> {
                 Fragment written = aggregate.written();
                 List<Row> made = add(
@@ -272,6 +278,7 @@ final class OperatorListing {
             case Fragment.Cross _, Fragment.KeptGramProduct _ -> "cross product";
             case Fragment.LogisticPath _ -> "gradients along a path";
             case Fragment.Curvature _ -> "bound on the curvature";
+            case Fragment.LogitFit _ -> "logit fit";
         };
     }
 

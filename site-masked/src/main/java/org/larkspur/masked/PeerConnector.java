@@ -12,10 +12,12 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.FatalErrors;
+import org.larkspur.protocol.LinkWire;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.link.AwakeClock;
@@ -44,6 +46,7 @@ final class PeerConnector implements AutoCloseable {
     private final SSLContext tls;
     private final Map<SiteId, InetSocketAddress> partners;
     private final PolicyFile policy;
+    private final Optional<DealerService> dealing;
     private final Optional<ServerSocket> port;
     private final EvictableCallers pending = new EvictableCallers(MOST_HANDSHAKES);
 
@@ -52,7 +55,11 @@ final class PeerConnector implements AutoCloseable {
 
     private final Map<CallKey, Call> unclaimed = new HashMap<>();
 
-    PeerConnector(MaskedExchange.Site site, AwakeClock clock) throws IOException {
+    private volatile BiConsumer<PeerConnection, LinkWire.Offer> lenders = (connection, _) -> connection.close();
+
+    /** @param dealing present if this site is a dealer */
+    PeerConnector(MaskedExchange.Site site, AwakeClock clock, Optional<DealerService> dealing) throws IOException {
+        this.dealing = dealing;
         this.clock = clock;
         SiteId self = site.id();
         this.tls = site.credentials().sslContext();
@@ -63,6 +70,11 @@ final class PeerConnector implements AutoCloseable {
             port.get().bind(resolved(partners.get(self)), MOST_HANDSHAKES);
             FatalErrors.essential("masked-port").start(() -> answerUntilClosed(port.get()));
         }
+    }
+
+    /** Such calls belong to no job. The host must not block, and closes the connection. */
+    void giveLinksTo(BiConsumer<PeerConnection, LinkWire.Offer> host) {
+        lenders = host;
     }
 
     boolean listens() {
@@ -103,6 +115,7 @@ final class PeerConnector implements AutoCloseable {
     @Override
     public void close() {
         port.ifPresent(PeerConnector::closeQuietly);
+        dealing.ifPresent(DealerService::close);
     }
 
     static void closeQuietly(Closeable socket) {
@@ -157,8 +170,8 @@ final class PeerConnector implements AutoCloseable {
     }
 
     private boolean handOver(PeerConnection connection, Socket socket) throws IOException, InterruptedException {
-        if (!policy.current().exchangesWith(connection.peer())) {
-            throw new IOException("the policy does not allow masked exchange with " + connection.peer());
+        if (policy.current().links().isEmpty()) {
+            requireExchangeWith(connection.peer());
         }
         Semaphore calls = handshakes.computeIfAbsent(connection.peer(), _ -> new Semaphore(MOST_HANDSHAKES));
         if (!calls.tryAcquire()) {
@@ -168,9 +181,23 @@ final class PeerConnector implements AutoCloseable {
             Call call =
                     new Call(connection, connection.readFrame(PeerWire.OptIn.getDefaultInstance(), MOST_OPT_IN_BYTES));
             socket.setSoTimeout(0);
+            if (call.optIn().hasLink()) {
+                lenders.accept(connection, call.optIn().getLink());
+                return true;
+            }
+            requireExchangeWith(connection.peer());
+            if (call.optIn().hasDealerCall()) {
+                return dealing.isPresent() && dealing.get().answer(connection, call.optIn());
+            }
             return hold(new CallKey(connection.peer(), call.optIn().getStamp()), call);
         } finally {
             calls.release();
+        }
+    }
+
+    private void requireExchangeWith(SiteId peer) throws IOException {
+        if (!policy.current().exchangesWith(peer)) {
+            throw new IOException("the policy does not allow masked exchange with " + peer);
         }
     }
 

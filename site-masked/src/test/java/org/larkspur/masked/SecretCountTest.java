@@ -152,7 +152,7 @@ class SecretCountTest {
 
     @Test
     void underApprovalsAPartnersFlagNeedsEnoughRowsOfTheLastBatch() throws Exception {
-        lender.adopt(SitePolicy.OPEN.withMaskedJoins(Set.of("*")).withScripts(Set.of()));
+        lender.adopt(SitePolicy.OPEN.withMaskedJoins(Set.of("*"), Set.of()).withScripts(Set.of()));
         lender.bring(DENSE, ONE);
         partner.bring(between(1500, 2050), ONE);
         assertThat(build().replies()).hasOnlyElementsOfType(Wire.Share.class);
@@ -163,7 +163,7 @@ class SecretCountTest {
 
     @Test
     void underApprovalsAPartnersFlagNeedsEnoughRowsSinceEachVersion() throws Exception {
-        lender.adopt(SitePolicy.OPEN.withMaskedJoins(Set.of("*")).withScripts(Set.of()));
+        lender.adopt(SitePolicy.OPEN.withMaskedJoins(Set.of("*"), Set.of()).withScripts(Set.of()));
         lender.bring(DENSE, ONE);
         partner.bring(between(500, 1001), ONE);
 
@@ -175,7 +175,8 @@ class SecretCountTest {
     void underApprovalsAPartnersFlagNeedsEnoughRowsInEachSegment() throws Exception {
         Set<String> all = Set.of("*");
         Map<String, Map<String, List<String>>> cuts = Map.of("data", Map.of("c0", List.of("2300", "2600")));
-        lender.adopt(new SitePolicy(50, all, all, Set.of(), all, cuts, Set.of(), Map.of(), Map.of(), 0, 2));
+        lender.adopt(new SitePolicy(
+                50, all, all, Set.of(), all, Set.of(), cuts, Set.of(), Map.of(), Map.of(), 0, 2, Map.of(), Map.of()));
         lender.bring(DENSE, ONE, zip(NUMBER, BinaryOp.GREATER_OR_EQUAL, 2300));
         partner.bring(between(2550, 2800), ONE);
         assertThat(build().replies()).hasOnlyElementsOfType(Wire.Share.class);
@@ -184,10 +185,54 @@ class SecretCountTest {
         assertRefused(Refusal.FEW_SHARED_ROWS);
     }
 
+    /** The products before and after could be subtracted. */
+    @Test
+    void underApprovalsALendersFlagNeedsEnoughOfTheMissesThatHaveBecomeHits(@TempDir Path root) throws Exception {
+        List<Party> usual = List.of(lender, partner);
+        Authority authority = Authority.create();
+        Map<SiteId, InetSocketAddress> host = Map.of(new SiteId("partner"), Tap.freeAddress());
+        Matrix rows = table(ROWS, 4, (row, col) -> col == 0 ? row : Math.sin(row + col));
+        try (Party bureau =
+                        new Party(root, authority.issueToSite("partner"), host, table(2000, 4, rows::get), row -> row);
+                Party north = new Party(root, authority.issueToSite("lender"), host, rows, row -> row)) {
+            lender = north;
+            partner = bureau;
+            bureau.recordsChanges = true;
+            bureau.adopt(SitePolicy.OPEN.withMaskedJoins(Set.of("*"), Set.of()).withScripts(Set.of()));
+            bureau.linkWith(north);
+            bureau.publish(table(2500, 4, rows::get));
+            RowExpr score = RowExpr.source(Party.DATA, 5).select(1);
+            bureau.bring(score.map(UnaryOp.IS_NAN).choose(RowExpr.constant(0.25), score), ONE);
+
+            north.bring(between(1500, 2050), ONE);
+            assertThat(build().replies()).hasOnlyElementsOfType(Wire.Share.class);
+
+            north.bring(between(1500, 2001), ONE);
+            assertThat(build().replies()).containsOnly(Refusal.FEW_SHARED_ROWS);
+        } finally {
+            lender = usual.getFirst();
+            partner = usual.getLast();
+        }
+    }
+
     @Test
     void underApprovalsAPartnersFlagNeedsEnoughRowsInEachFold() throws Exception {
         Set<String> all = Set.of("*");
-        lender.adopt(new SitePolicy(50, all, all, Set.of(), all, Map.of(), Set.of(7L), Map.of(), Map.of(), 0, 2));
+        lender.adopt(new SitePolicy(
+                50,
+                all,
+                all,
+                Set.of(),
+                all,
+                Set.of(),
+                Map.of(),
+                Set.of(7L),
+                Map.of(),
+                Map.of(),
+                0,
+                2,
+                Map.of(),
+                Map.of()));
         lender.bring(DENSE, ONE, zip(RowExpr.of(new RowOp.RandomFold(4, 7), List.of(NUMBER)), BinaryOp.NOT_EQUAL, 1));
         partner.bring(between(2500, 3000), ONE);
         assertThat(build().replies()).hasOnlyElementsOfType(Wire.Share.class);

@@ -26,7 +26,8 @@ public final class ImportProcess {
 
     private ImportProcess() {}
 
-    record Task(Path source, Path schema, TableDraft draft) {}
+    /** @param isLinked whether each row must be another borrower's */
+    record Task(Path source, Path schema, TableDraft draft, boolean isLinked) {}
 
     record Written(
             TableId table,
@@ -46,7 +47,8 @@ public final class ImportProcess {
             arguments.addAll(List.of(
                     task.source().toString(),
                     task.schema().toString(),
-                    task.draft().stem().toString()));
+                    task.draft().stem().toString(),
+                    Boolean.toString(task.isLinked())));
         }
         Process child = ChildJvm.start(ImportProcess.class, List.of("-Xmx768m"), arguments, scratch);
         try (BufferedReader reports = child.inputReader(StandardCharsets.UTF_8)) {
@@ -73,7 +75,7 @@ public final class ImportProcess {
         throw new IOException(task.source() + ": the reader was killed, or crashed on this file");
     }
 
-    /** Takes the key secret's file, the site's currency and whether it needs kinds, and then a source, a schema and a draft for each table. */
+    /** Takes the key secret's file, the site's currency and whether it needs kinds, and then the parts of each {@link Task}. */
     public static void main(String[] arguments) {
         ChildJvm.dieWithTheSite();
         SourceFiles.expect(Path.of(arguments[3]));
@@ -81,13 +83,16 @@ public final class ImportProcess {
         PrintStream reports = new PrintStream(System.out, true, StandardCharsets.UTF_8);
         Secret keySecret = new Secret(Path.of(arguments[0]));
         try {
-            for (int i = 3; i < arguments.length; i += 3) {
+            for (int i = 3; i < arguments.length; i += 4) {
                 SchemaFile schema = SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE);
-                RowSource source = SourceFiles.open(Path.of(arguments[i]), schema);
+                TableDraft draft = new TableDraft(Path.of(arguments[i + 2]));
+                RowSource source = Boolean.parseBoolean(arguments[i + 3])
+                        ? SourceFiles.onePerBorrower(Path.of(arguments[i]), schema, draft.scratch())
+                        : SourceFiles.open(Path.of(arguments[i]), schema);
                 if (Boolean.parseBoolean(arguments[2])) {
                     source.requireKinds();
                 }
-                TableId table = TableWriter.write(source, new TableDraft(Path.of(arguments[i + 2])), keySecret);
+                TableId table = TableWriter.write(source, draft, keySecret);
                 reports.println(WRITTEN
                         + json.writeValueAsString(new Written(
                                 table,

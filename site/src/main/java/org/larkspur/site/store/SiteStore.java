@@ -43,6 +43,7 @@ public final class SiteStore implements AutoCloseable {
     private final TableRestorer restorer;
     private final TableAppender appender;
     private final VersionRecorder recorder;
+    private final Linking linking;
     private final Versions versions = new Versions();
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -168,8 +169,22 @@ public final class SiteStore implements AutoCloseable {
         this.archive = new VersionArchive(settings.archiveFolder(), files);
         this.importer = new TableImporter(directory, archive, settings);
         this.restorer = new TableRestorer(directory, archive, importer, settings.keyDigestSecret());
+        this.linking = new Linking(
+                new Publisher(settings, directory, archive, restorer),
+                importer,
+                versions,
+                this::publishLinks,
+                ledger::announce);
         this.appender = new TableAppender(directory, archive, importer, restorer, settings.keyDigestSecret());
         this.recorder = new VersionRecorder(settings, directory, archive, restorer, versions, files, missed);
+    }
+
+    public Linking linking() {
+        return linking;
+    }
+
+    private void publishLinks(Linking.Tables tables) throws IOException {
+        publish(_ -> tables.make(), _ -> {});
     }
 
     /** For what it announces. To read its blocks, pin it. */
@@ -198,7 +213,7 @@ public final class SiteStore implements AutoCloseable {
     /** The digest of the keys of a range of a pinned table's rows. It must not leave: the range may be a single row. */
     public KeyDigest keysOf(DataVersion version, DatasetName dataset, long firstRow, long rows) throws IOException {
         Part part = versions.publications().stream()
-                .filter(publication -> publication.version().equals(version))
+                .filter(publication -> publication.version().equals(version.whole()))
                 .flatMap(publication -> publication.part(dataset).stream())
                 .findAny()
                 .orElseThrow();
@@ -236,7 +251,7 @@ public final class SiteStore implements AutoCloseable {
 
     /** Whether it has ever been older than the versions that are kept. It stays only for the jobs that are running on it. */
     public boolean isRetired(DataVersion version) {
-        return versions.retired().contains(version);
+        return versions.retired().contains(version.whole());
     }
 
     public void keepOldVersions(int count) {
@@ -408,8 +423,8 @@ public final class SiteStore implements AutoCloseable {
                 throw new IOException("the site is stopping");
             }
             List<Publication> served = versions.publications();
-            Publisher.Ready ready =
-                    new Publisher(settings, directory, archive, restorer).prepare(versions, delivery.to(this), drops);
+            Publisher.Ready ready = new Publisher(settings, directory, archive, restorer)
+                    .prepare(versions, linking.completed(delivery.to(this)), drops);
             Publication next = ready.publication();
             if (!served.isEmpty()) {
                 catchUp();
@@ -417,7 +432,7 @@ public final class SiteStore implements AutoCloseable {
                 // have seen.
                 Set<String> seen =
                         missed.get().map(lost -> lost.rows().keySet()).orElse(Set.of());
-                ledger.propose(next.parts().stream()
+                ledger.propose(next.ownParts().stream()
                         .map(Part::dataset)
                         .filter(dataset -> served.getLast().part(dataset).isEmpty() && !seen.contains(dataset.name()))
                         .toList());
@@ -431,6 +446,7 @@ public final class SiteStore implements AutoCloseable {
                 if (!closed) {
                     ledger.endProposal();
                     recorder.tidy(true);
+                    linking.tidy();
                 }
             } finally {
                 disks.unlock();

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.ingest.SchemaFile;
@@ -110,7 +111,8 @@ final class TableImporter {
             return SchemaFile.NONE;
         }
         return SchemaFile.read(archive.schema(served.get().schema()), SchemaFile.NONE)
-                .keepingOrder(tableOf(served.get()).schema().names());
+                .keepingOrder(
+                        BorrowerColumns.without(tableOf(served.get()).schema()).names());
     }
 
     private List<Part> read(List<Origin> origins, boolean forgetsAbsent) throws IOException {
@@ -136,9 +138,18 @@ final class TableImporter {
     private List<ImportProcess.Written> draft(List<Origin> origins, boolean needsKinds) throws IOException {
         List<ImportProcess.Task> tasks = new ArrayList<>();
         for (Origin origin : origins) {
-            tasks.add(new ImportProcess.Task(origin.source(), archive.schema(origin.schema()), origin.draft()));
+            tasks.add(new ImportProcess.Task(
+                    origin.source(), archive.schema(origin.schema()), origin.draft(), isLinked(origin.dataset())));
         }
         return ImportProcess.run(tasks, directory.draftFolder(), settings, needsKinds);
+    }
+
+    /** A dataset that has been linked stays so, since its own rows could be subtracted from the linked ones. */
+    private boolean isLinked(DatasetName dataset) {
+        return settings.isLinked().test(dataset)
+                || archive.publications().stream()
+                        .anyMatch(
+                                version -> !LinkedRange.allOf(version, dataset).isEmpty());
     }
 
     /** @param shared the table's segments that are in place already, and not in the draft */

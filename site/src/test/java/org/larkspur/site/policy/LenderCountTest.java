@@ -26,12 +26,15 @@ class LenderCountTest {
                 Set.of("*"),
                 Set.of(scripts),
                 Set.of(),
+                Set.of(),
                 Map.of(),
                 Set.of(),
                 Map.of(),
                 Map.of(),
                 least,
-                0);
+                0,
+                Map.of(),
+                Map.of());
         assertThat(new LenderCount(included, leftOut).satisfies(policy)).isEqualTo(enough);
     }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.DoubleFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -255,6 +256,34 @@ class PartRuleTest {
     }
 
     @Test
+    void aFitsEarlierIterationVouchesOnlyForWeightsOfTheSameColumns() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] *= key == 0 ? 1 : 1 - row[SHORT]);
+        open(50, "");
+        DoubleFunction<Fragment> stepWith = weight -> new Fragment.Cross(
+                Cohort.allOf(LOANS),
+                site.column("other"),
+                RowExpr.source(LOANS, 4).select(OTHER, SHORT).times(Matrix.column(0.3, weight)));
+
+        assertCleared(site.ask(stepWith.apply(0)));
+        assertRefused(site.ask(stepWith.apply(7)), Refusal.FEW_ROWS_IN_PAIR);
+        assertRefused(site.ask(stepWith.apply(8)), Refusal.FEW_ROWS_IN_PAIR);
+    }
+
+    @Test
+    void aTestOfAScoreIsJudgedAnewForEachWeight() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+        DoubleFunction<RowExpr> incomeWith = weight -> site.column("debt")
+                .times(Matrix.scalar(weight))
+                .zip(BinaryOp.LESS, RowExpr.constant(49.5))
+                .zip(BinaryOp.MULTIPLY, site.column("income"));
+
+        assertCleared(site.sum(incomeWith.apply(1), isLong()));
+        assertRefused(site.sum(incomeWith.apply(5), isLong()), Refusal.FEW_ROWS_IN_SEGMENT);
+    }
+
+    @Test
     void noScaleMakesAThresholdOfAnUnderflow() throws IOException {
         add(0, 3000);
         open(50, "");
@@ -460,6 +489,23 @@ class PartRuleTest {
         open(50, "");
 
         assertStays(site.sum(site.column("other")));
+    }
+
+    @Test
+    @KnownIssue(value = "X16: a column that is filled by adding to it is not looked through", symptom = "the sum left")
+    void anAmountThatIsFilledByAdditionHidesNoExceptionOutsideACohort() throws IOException {
+        add(0, 3000);
+        book.forEach((key, row) -> row[OTHER] =
+                row[DEBT] >= 20 && key % 7 == 0 ? Double.NaN : row[DEBT] >= 20 || key == 1 ? row[OTHER] : 0);
+        open(50, "");
+        RowExpr gaps = site.column("other").map(UnaryOp.IS_NAN);
+        RowExpr withZeros = gaps.choose(RowExpr.constant(0), site.column("other"));
+        RowExpr withMeans = withZeros.zip(BinaryOp.ADD, gaps.zip(BinaryOp.MULTIPLY, RowExpr.constant(4000)));
+        RowExpr cohort = site.test("debt", BinaryOp.GREATER_OR_EQUAL, 20);
+
+        assertRefused(site.sum(withZeros, cohort), Refusal.NEARLY_CONSTANT);
+        assertCleared(site.sum(withMeans));
+        assertStays(site.sum(withMeans, cohort));
     }
 
     private static void assertStays(Verdict verdict) {
