@@ -64,7 +64,9 @@ public final class Ledger implements Closeable {
         if (replica.hasStopped()) {
             return new ReplicaStatus(ReplicaStatus.Role.STOPPED, Optional.empty());
         }
-        if (!replica.hasCaughtUp() || witnesses.state() == SiteWitnesses.State.REFUSED) {
+        if (!replica.hasCaughtUp()
+                || replica.id().current().retired()
+                || witnesses.state() == SiteWitnesses.State.REFUSED) {
             return new ReplicaStatus(ReplicaStatus.Role.CATCHING_UP, leader);
         }
         return new ReplicaStatus(

@@ -164,6 +164,7 @@ class OldLedgerTest {
                     .doesNotThrowAnyException();
             cluster.leaderAmong(cluster.others(old)).ada().assertDrawn(last, 19, 1);
             assertThat(old.ledger.replica().machine().hasGivenWay()).isFalse();
+            assertThat(old.ledger.status().role()).isEqualTo(ReplicaStatus.Role.CATCHING_UP);
 
             old.stop();
             Folders.empty(old.stateDir.getParent());
@@ -188,6 +189,7 @@ class OldLedgerTest {
             cluster.reports = Map.of(NORTH, north, SOUTH, Optional.empty());
 
             NewLedgerTest.assertServesNothing(startUntilRefused(cluster), later);
+            assertThat(cluster.nodes).allMatch(node -> node.ledger.status().role() == ReplicaStatus.Role.CATCHING_UP);
         }
     }
 
