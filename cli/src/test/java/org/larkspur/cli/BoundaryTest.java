@@ -49,7 +49,7 @@ class BoundaryTest {
                     .noneMatch(method -> Modifier.isStatic(method.getModifiers()) && !method.isSynthetic());
         }
         assertThat(callers(Cleared.class, "<init>")).containsExactly("AuditedTable", "ReleaseGate", "SampleAudit");
-        assertThat(callers(AdditiveShare.class, "<init>")).containsExactly("JointGate");
+        assertThat(callers(AdditiveShare.class, "<init>")).containsExactly("JoinedGate", "JointGate");
         noClasses()
                 .should()
                 .dependOnClassesThat()
@@ -61,7 +61,7 @@ class BoundaryTest {
     void cellsReachAMessageInOnePlace() {
         assertThat(callers(Wire.FromSite.class, "newBuilder")).containsExactly("OutgoingMessage");
         assertThat(callers(Wire.Answer.class, "newBuilder")).containsExactly("OutgoingMessage");
-        assertThat(callers(Wire.Share.class, "newBuilder")).containsExactly("JointGate");
+        assertThat(callers(Wire.Share.class, "newBuilder")).containsExactly("JoinedGate", "JointGate");
         assertThat(callers(Release.class, "<init>|aggregate"))
                 .containsExactly("OutgoingMessage", "PeerSession", "Release");
     }
@@ -72,10 +72,13 @@ class BoundaryTest {
                 .that()
                 .resideOutsideOfPackage("org.larkspur.gate..")
                 .should()
-                .callMethodWhere(describe(
-                        "it applies one of rules 3 to 6",
-                        call -> call.getTargetOwner().isEquivalentTo(Rules.class)
-                                && !call.getName().matches("threshold|allowsChange|equals|hashCode")))
+                .callMethodWhere(
+                        describe(
+                                "it applies one of rules 3 to 6",
+                                call -> call.getTargetOwner().isEquivalentTo(Rules.class)
+                                        && !call.getName()
+                                                .matches(
+                                                        "threshold|rowsPerPerson|forPeopleWith|stricterOf|allowsChange|equals|hashCode")))
                 .check(SITE);
     }
 

@@ -1,6 +1,7 @@
 package org.larkspur.ingest;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,15 +11,19 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.Schema;
 
 /** A source's rows, as its schema and its site's settings read them. */
 final class DecodedRows implements RowSource {
     private final FormatReader reader;
     private final Schema schema;
+    private final String borrower;
     private final List<String> skip;
     private final Map<String, Set<String>> rareValues;
+    private final Set<String> notAmounts;
     private final boolean hasKinds;
+    private final Set<String> earlierColumns;
     private final List<ControlTotal> totals;
 
     /** By column, the spellings of the rare values that no cell has had yet. Decoders on any thread strike them off. */
@@ -32,7 +37,11 @@ final class DecodedRows implements RowSource {
         this.totals = totals;
         this.reader = reader;
         this.schema = agreed.fit(reader.columns(), reader.partitions());
-        this.skip = agreed.skip();
+        this.borrower = agreed.borrower();
+        this.skip = Stream.concat(agreed.skip().stream(), Stream.of(borrower).filter(name -> !name.isEmpty()))
+                .toList();
+        this.notAmounts = agreed.notAmountsAmong(schema.names());
+        this.earlierColumns = Set.copyOf(agreed.usualOrder());
         this.rareAsListed = agreed.rare();
         this.hasKinds = !agreed.columns().isEmpty();
         this.rareValues = ColumnNames.byColumn(
@@ -43,12 +52,12 @@ final class DecodedRows implements RowSource {
 
     @Override
     public List<String> columns() {
-        return schema.names();
+        return schema().names();
     }
 
     @Override
     public Schema schema() {
-        return schema;
+        return borrower.isEmpty() ? schema : BorrowerColumns.after(schema);
     }
 
     @Override
@@ -57,8 +66,11 @@ final class DecodedRows implements RowSource {
     }
 
     @Override
-    public Map<String, String> currencies() throws IOException {
-        return CurrencyNames.among(survey().units(), reader.durations(), columns());
+    public Map<String, String> currencies(String ofSite) throws IOException {
+        Map<String, String> written = survey().units();
+        reader.durations().forEach(column -> written.put(column, Currencies.DURATION));
+        written.keySet().retainAll(Set.copyOf(schema.names()));
+        return CurrencyNames.atSite(written, notAmounts, ofSite);
     }
 
     @Override
@@ -69,8 +81,19 @@ final class DecodedRows implements RowSource {
     }
 
     @Override
+    public void requireKinds() throws IOException {
+        if (!hasKinds) {
+            PossibleDates.requireNone(
+                    reader,
+                    schema.names().stream()
+                            .filter(name -> !earlierColumns.contains(name))
+                            .toList());
+        }
+    }
+
+    @Override
     public void sendTo(Sink sink) throws IOException {
-        Map<String, Format> formats = survey().byColumn(columns());
+        Map<String, Format> formats = survey().byColumn(schema.names());
         if (reader.format().dayZero() != null
                 && schema.columns().stream().noneMatch(column -> column.kind() == Column.Kind.DATE)) {
             throw new ImportException(
@@ -80,8 +103,9 @@ final class DecodedRows implements RowSource {
 
         long[] rows = {0};
         reader.read(
-                schema.columns().stream()
-                        .map(column -> fieldOf(column, formats.get(column.name())))
+                Stream.concat(
+                                schema.columns().stream().map(column -> fieldOf(column, formats.get(column.name()))),
+                                borrower.isEmpty() ? Stream.empty() : BorrowerColumns.fields(borrower, reader).stream())
                         .toList(),
                 (key, cells, from) -> {
                     rows[0]++;
@@ -108,6 +132,11 @@ final class DecodedRows implements RowSource {
                             .collect(Collectors.toSet()));
         });
         return absent;
+    }
+
+    /** See {@link SourceFiles#onePerBorrower}. */
+    RowSource onePerBorrower(Path scratch) throws IOException {
+        return borrower.isEmpty() ? this : new OnePerBorrower(this, reader, borrower, scratch);
     }
 
     private FormatSurvey survey() throws IOException {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Schema;
 
 /** A dataset's rows, in any order. They may be asked for more than once. */
@@ -25,8 +26,12 @@ public interface RowSource {
         return true;
     }
 
-    /** By column, for those whose cells or format name one. */
-    default Map<String, String> currencies() throws IOException {
+    /**
+     * The units of its columns, as {@link org.larkspur.algebra.catalog.Currencies} compares them.
+     *
+     * @param ofSite the site's currency, or empty if it states none
+     */
+    default Map<String, String> currencies(String ofSite) throws IOException {
         return Map.of();
     }
 
@@ -43,7 +48,41 @@ public interface RowSource {
         return Map.of();
     }
 
+    /** @throws ImportException if it has {@link PossibleDates} whose kind neither a schema nor an earlier version has settled */
+    default void requireKinds() throws IOException {}
+
     void sendTo(Sink sink) throws IOException;
+
+    interface Sender {
+        void sendTo(Sink sink) throws IOException;
+    }
+
+    static RowSource of(Schema schema, Sender rows) {
+        return new RowSource() {
+            @Override
+            public List<String> columns() {
+                return schema.names();
+            }
+
+            @Override
+            public Schema schema() {
+                return schema;
+            }
+
+            @Override
+            public void sendTo(Sink sink) throws IOException {
+                rows.sendTo(sink);
+            }
+        };
+    }
+
+    /** Rows of so many cells, whose columns need no names. */
+    static RowSource of(int width, Sender rows) {
+        return of(
+                Schema.numeric(
+                        IntStream.range(0, width).mapToObj(Integer::toString).toList()),
+                rows);
+    }
 
     interface Sink {
         /** Takes the row that starts at {@code cells[from]}. The array is the caller's again once this returns. */

@@ -16,8 +16,8 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
-import org.larkspur.algebra.catalog.Currencies;
 
 /**
  * Drafts a schema from files. It names a level only if enough rows of one file have it, so that the site could release
@@ -52,19 +52,34 @@ public final class SchemaDraft {
      */
     public static Map<Path, SchemaFile> of(
             List<Path> files, List<String> skip, Function<Path, Format> given, int threshold) throws IOException {
-        return new SchemaDraft(threshold).draft(files, skip, given);
+        return of(files, skip, "", given, threshold);
     }
 
-    private Map<Path, SchemaFile> draft(List<Path> files, List<String> skip, Function<Path, Format> given)
+    /** @param borrower the column of borrowers, or empty to take one that is named {@code borrower} if there is any */
+    public static Map<Path, SchemaFile> of(
+            List<Path> files, List<String> skip, String borrower, Function<Path, Format> given, int threshold)
             throws IOException {
+        return new SchemaDraft(threshold).draft(files, skip, borrower, given);
+    }
+
+    private Map<Path, SchemaFile> draft(
+            List<Path> files, List<String> skip, String stated, Function<Path, Format> given) throws IOException {
         open(files, given, Set.of());
         if (readers.values().stream().map(FormatReader::hasKeys).distinct().count() > 1) {
             // One site's KEY is the key if another's is spelt so, whichever comes first.
             open(files, given, Set.of(RowSource.KEY));
         }
+        String borrower = readers.values().stream()
+                .flatMap(reader -> reader.columns().stream())
+                .filter(name -> name.equalsIgnoreCase(stated.isEmpty() ? BorrowerColumns.USUAL_NAME : stated)
+                        && !skip.contains(name))
+                .findFirst()
+                .orElse(stated);
+        List<String> unread = Stream.concat(skip.stream(), Stream.of(borrower).filter(name -> !name.isEmpty()))
+                .toList();
         for (Path file : files) {
             try {
-                tallyText(file, skip);
+                tallyText(file, unread);
             } catch (ImportException e) {
                 throw e.in(file);
             }
@@ -109,12 +124,15 @@ public final class SchemaDraft {
         Map<Path, SchemaFile> drafts = new LinkedHashMap<>();
         for (Path file : files) {
             try {
-                drafts.put(file, new SchemaFile(columns, skip, rare.get(file), List.of(), formatOf(file, kinds, skip)));
+                drafts.put(
+                        file,
+                        new SchemaFile(columns, skip, rare.get(file), List.of())
+                                .withBorrower(borrower)
+                                .withFormat(formatOf(file, kinds, unread)));
             } catch (ImportException e) {
                 throw e.in(file);
             }
         }
-        requireOneCurrency(drafts, List.copyOf(kinds.keySet()));
         return drafts;
     }
 
@@ -146,19 +164,6 @@ public final class SchemaDraft {
             }
         });
         return survey.format();
-    }
-
-    private void requireOneCurrency(Map<Path, SchemaFile> drafts, List<String> columns) throws ImportException {
-        Currencies currencies = new Currencies();
-        for (Map.Entry<Path, SchemaFile> draft : drafts.entrySet()) {
-            SourceFiles.requireSame(
-                    currencies,
-                    draft.getKey(),
-                    CurrencyNames.among(
-                            draft.getValue().format().units(),
-                            readers.get(draft.getKey()).durations(),
-                            columns));
-        }
     }
 
     private void tallyText(Path file, List<String> skip) throws IOException {

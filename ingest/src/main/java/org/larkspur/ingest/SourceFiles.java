@@ -6,14 +6,12 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.id.DatasetName;
 
 /** The datasets of a folder. The source of each is a file, such as {@code <dataset>.parquet}, or a folder of parts. */
@@ -140,6 +138,15 @@ public final class SourceFiles {
         return new DecodedRows(FormatReader.open(source, format, agreed.expectedNames()), agreed, totals);
     }
 
+    /**
+     * The same, for a dataset that is to be linked.
+     *
+     * @throws ImportException with the line, if a borrower has a second row
+     */
+    public static RowSource onePerBorrower(Path source, SchemaFile agreed, Path scratch) throws IOException {
+        return ((DecodedRows) open(source, agreed)).onePerBorrower(scratch);
+    }
+
     /** Starts to load what will read this source, if that takes long. */
     public static void expect(Path source) {
         Thread.ofPlatform().daemon().start(() -> {
@@ -151,14 +158,6 @@ public final class SourceFiles {
                 // Opening the source will meet the same, and say so.
             }
         });
-    }
-
-    /** @throws ImportException if a source names another currency for a column than one before it */
-    public static void requireSame(Currencies earlier, Path source, Map<String, String> named) throws ImportException {
-        Optional<String> conflict = earlier.conflictWith(source.toString(), named);
-        if (conflict.isPresent()) {
-            throw new ImportException(conflict.get() + ". " + Currencies.remedy(nameOf(source)));
-        }
     }
 
     private static DatasetName datasetOf(Path file) throws ImportException {

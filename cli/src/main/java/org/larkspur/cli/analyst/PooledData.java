@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -28,10 +29,12 @@ import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.DataFile;
+import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.ingest.SchemaFile;
@@ -91,14 +94,12 @@ final class PooledData {
         List<Holding> holdings = new ArrayList<>();
         Map<SiteId, List<Row>> rowsAt = new HashMap<>();
         int height = 0;
-        Currencies currencies = new Currencies();
         try {
             Map<DataFile, SchemaFile> schemas = DataFile.schemas(files, owner);
             for (DataFile file : files) {
                 List<Row> rows = new ArrayList<>();
                 Holding holding = collect(file, schemas.get(file), rows, height);
                 holdings.add(holding);
-                SourceFiles.requireSame(currencies, file.path(), holding.currencies());
                 if (!holding.schema().equals(holdings.getFirst().schema())) {
                     throw new CommandFailure(file.path() + ": it does not have the columns of "
                             + files.getFirst().path());
@@ -110,6 +111,7 @@ final class PooledData {
             throw new UncheckedIOException(e);
         }
         FederationMap map = new FederationMap(name, holdings);
+        requireSameUnits(map);
         DoubleBuffer cells = DoubleBuffer.allocate(height * map.cols());
         ByteBuffer keys = ByteBuffer.allocate(height * Long.BYTES);
         for (SiteId site : map.sites()) {
@@ -127,11 +129,23 @@ final class PooledData {
                 map.holdings());
     }
 
+    /** A pooled matrix does not tell which of its columns a script uses, so all must agree. */
+    private static void requireSameUnits(FederationMap map) {
+        NavigableMap<Integer, String> conflicts = Currencies.conflicts(map.schema(), Currencies.of(map.holdings()));
+        if (!conflicts.isEmpty()) {
+            throw new LarkspurException(
+                    ErrorCode.SCRIPT_ERROR,
+                    "in '" + map.dataset() + "', " + conflicts.firstEntry().getValue(),
+                    Currencies.remedy(map.dataset().name()));
+        }
+    }
+
     /** Fills in one site's rows, in the order of their keys, or of the file if it has none. Two sites may use the same key. */
     private static Holding collect(DataFile file, SchemaFile schema, List<Row> rows, long others) throws IOException {
         try {
             RowSource source = SourceFiles.open(file.path(), schema);
-            int width = source.columns().size();
+            Schema visible = BorrowerColumns.without(source.schema());
+            int width = visible.size();
             Set<Long> keys = new HashSet<>();
             source.sendTo((key, cells, from) -> {
                 if (!keys.add(key)) {
@@ -154,12 +168,12 @@ final class PooledData {
             return new Holding(
                     new SiteId(file.site()),
                     new DatasetName(file.dataset()),
-                    source.schema(),
+                    visible,
                     rows.size(),
                     source.hasKeys() ? (double) meanKey : Double.NaN,
                     Holding.restOf(meanKey),
                     KeyDigest.EMPTY,
-                    source.currencies());
+                    source.currencies(""));
         } catch (ImportException refused) {
             throw new CommandFailure(refused.in(file.path()).getMessage());
         }

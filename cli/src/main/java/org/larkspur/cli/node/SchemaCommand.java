@@ -6,6 +6,7 @@ import java.util.List;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Subcommand;
 import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.PossibleDates;
 import org.larkspur.ingest.SchemaDraft;
 import org.larkspur.ingest.SchemaFile;
 import org.larkspur.ingest.SourceFiles;
@@ -39,8 +40,13 @@ public final class SchemaCommand extends Subcommand {
                     folder + " already has a schema of " + dataset + ", or its rare values; move it away first");
         }
         SchemaFile draft = SchemaDraft.of(
-                        List.of(file), own.skip(), _ -> own.format(), Math.max(threshold, SitePolicy.LEAST_THRESHOLD))
-                .get(file);
+                        List.of(file),
+                        own.skip(),
+                        own.borrower(),
+                        _ -> own.format(),
+                        Math.max(threshold, SitePolicy.LEAST_THRESHOLD))
+                .get(file)
+                .withNotAmounts(own.notAmounts());
         List<Path> written = draft.saveIn(folder, dataset);
 
         out().println("Wrote " + written.getFirst() + ". Review it, and agree on one schema with the other sites.");
@@ -53,6 +59,9 @@ public final class SchemaCommand extends Subcommand {
                     + draft.format().summary() + ".");
         }
         try {
+            for (String column : PossibleDates.leaveOpen(file, draft)) {
+                out().println("The kind of '%s' is left open. %s.".formatted(column, PossibleDates.ADVICE));
+            }
             SourceFiles.open(file, draft).sendTo((_, _, _) -> {});
         } catch (ImportException misfit) {
             throw new CommandFailure(misfit.in(file).getMessage());

@@ -35,6 +35,7 @@ import org.larkspur.ingest.ImportException;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.policy.PartRule;
+import org.larkspur.site.policy.PolicyChecks;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Secret;
@@ -62,7 +63,7 @@ final class Lender implements AutoCloseable {
     private final PolicyFile policy;
     private final SiteStore store;
     private final Evaluator evaluator;
-    private final PartRule rule = new PartRule();
+    private final PartRule rule;
     private SortedMap<Long, Loan> book;
 
     Lender(Path root, int threshold, String segments, SortedMap<Long, Loan> book) throws IOException {
@@ -86,9 +87,11 @@ final class Lender implements AutoCloseable {
                         Duration.ZERO,
                         List.of(),
                         () -> true,
+                        "",
                         true),
                 export(book));
         this.evaluator = new Evaluator(1, 1 << 26, root.resolve("spill"));
+        this.rule = new PartRule(new PolicyChecks(evaluator.workMemory()));
     }
 
     Holding holding() {

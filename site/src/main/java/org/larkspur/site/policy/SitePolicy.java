@@ -32,12 +32,18 @@ import org.larkspur.protocol.disk.JsonFile;
  *     aggregates. On 2.1 million rows the first such job took 114 s and 12.2 GB on one
  *     link. Name a site only if the coordinator can be trusted not to collude with it.
  *     See journal/0005 and journal/0064
+ * @param dealers those that may deal the masks of a joined sum, or {@code "*"} for all that the configuration lists as dealers.
+ *     Naming one gains logits on two sites' columns. There are usually none, because a dealer that colludes with the other site
+ *     can read this one's rows. See journal/5800
  * @param segments by dataset and column, where a procedure's cohort may be cut: at numbers or dates, or else by levels
  * @param foldSeeds those of the folds by which it may be cut
  * @param derived by dataset, formulas that a procedure may take as columns, besides the usual ones
  * @param weights by dataset, formulas that a procedure may take as a weight or an offset
  * @param leastLenders the fewest sites, this one included, whose rows of a dataset a job must pool; see {@link LenderCount}
  * @param keptVersions how many old versions the site keeps, so that their jobs can be repeated
+ * @param sharesBorrowersWith the partners that may learn who borrows here, or {@code "*"} for all, and how. There are usually none, because
+ *     that is row-level data. Naming one gains joins on keys that are not one range of the partner's. See journal/5700
+ * @param links for a partner's dataset, the lenders' dataset for each of whose rows it is to have one
  */
 public record SitePolicy(
         int threshold,
@@ -45,12 +51,15 @@ public record SitePolicy(
         Set<String> datasets,
         Set<String> scripts,
         Set<String> maskedJoinsWith,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> dealers,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Map<String, List<String>>> segments,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Long> foldSeeds,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> derived,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> weights,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leastLenders,
-        int keptVersions) {
+        int keptVersions,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Sharing> sharesBorrowersWith,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> links) {
     static final int UNSTATED = 0;
     static final int USUALLY_KEPT = 2;
 
@@ -83,7 +92,14 @@ public record SitePolicy(
         analysts = Set.copyOf(analysts);
         datasets = Set.copyOf(datasets);
         maskedJoinsWith = Set.copyOf(maskedJoinsWith);
+        dealers = Set.copyOf(dealers);
         foldSeeds = Set.copyOf(foldSeeds);
+        sharesBorrowersWith = Map.copyOf(sharesBorrowersWith);
+        links.forEach((own, followed) -> {
+            if (new DatasetName(own).equals(new DatasetName(followed))) {
+                throw new IllegalArgumentException("\"links\" cannot link '" + own + "' with itself");
+            }
+        });
         segments.values().forEach(columns -> columns.values().forEach(cuts -> cuts.forEach(SitePolicy::cut)));
         Stream.of(derived, weights)
                 .flatMap(listed -> listed.values().stream())
@@ -104,12 +120,15 @@ public record SitePolicy(
                 datasets,
                 scripts,
                 maskedJoinsWith,
+                Set.of(),
                 Map.of(),
                 Set.of(),
                 Map.of(),
                 Map.of(),
                 UNSTATED,
-                USUALLY_KEPT);
+                USUALLY_KEPT,
+                Map.of(),
+                Map.of());
     }
 
     public static SitePolicy read(Path file) throws IOException {
@@ -117,6 +136,8 @@ public record SitePolicy(
                 file,
                 SitePolicy.class,
                 Map.of(
+                        "dealers",
+                        Set.of(),
                         "segments",
                         Map.of(),
                         "fold_seeds",
@@ -128,7 +149,11 @@ public record SitePolicy(
                         "least_lenders",
                         UNSTATED,
                         "kept_versions",
-                        USUALLY_KEPT));
+                        USUALLY_KEPT,
+                        "shares_borrowers_with",
+                        Map.of(),
+                        "links",
+                        Map.of()));
     }
 
     /** Empty unless the column is declared. */
@@ -160,6 +185,8 @@ public record SitePolicy(
     public Optional<Refusal> objectionTo(Holding holding) {
         if (!admits(holding.dataset())) {
             return Optional.of(Refusal.NOT_ADMITTED);
+        } else if (links.containsKey(holding.dataset().name()) != holding.isLinked()) {
+            return Optional.of(Refusal.NOT_LINKED);
         } else if (holding.rows() < threshold) {
             return Optional.of(Refusal.SMALL_DATASET);
         }
@@ -174,6 +201,21 @@ public record SitePolicy(
         return maskedJoinsWith.contains(ALL) || maskedJoinsWith.contains(peer.name());
     }
 
+    /** Empty if the partner may not learn the site's borrowers. Its own entry counts before that for all. */
+    public Optional<Sharing> sharingWith(SiteId partner) {
+        return Optional.ofNullable(sharesBorrowersWith.getOrDefault(partner.name(), sharesBorrowersWith.get(ALL)));
+    }
+
+    public Map<DatasetName, DatasetName> follows() {
+        return links.entrySet().stream()
+                .collect(Collectors.toMap(
+                        link -> new DatasetName(link.getKey()), link -> new DatasetName(link.getValue())));
+    }
+
+    public boolean trustsDealer(SiteId dealer) {
+        return dealers.contains(ALL) || dealers.contains(dealer.name());
+    }
+
     /** The same terms, with a threshold of at least so many rows. */
     public SitePolicy raisedTo(int rows) {
         return rows > threshold
@@ -183,28 +225,34 @@ public record SitePolicy(
                         datasets,
                         scripts,
                         maskedJoinsWith,
+                        dealers,
                         segments,
                         foldSeeds,
                         derived,
                         weights,
                         leastLenders,
-                        keptVersions)
+                        keptVersions,
+                        sharesBorrowersWith,
+                        links)
                 : this;
     }
 
-    public SitePolicy withMaskedJoins(Set<String> peers) {
+    public SitePolicy withMaskedJoins(Set<String> peers, Set<String> trustedDealers) {
         return new SitePolicy(
                 threshold,
                 analysts,
                 datasets,
                 scripts,
                 peers,
+                trustedDealers,
                 segments,
                 foldSeeds,
                 derived,
                 weights,
                 leastLenders,
-                keptVersions);
+                keptVersions,
+                sharesBorrowersWith,
+                links);
     }
 
     /** The same terms, for another site's folder than the one that they were read from. That site's rows may be real. */
@@ -225,12 +273,15 @@ public record SitePolicy(
                 datasets,
                 admitted,
                 maskedJoinsWith,
+                dealers,
                 segments,
                 foldSeeds,
                 derived,
                 weights,
                 leastLenders,
-                keptVersions);
+                keptVersions,
+                sharesBorrowersWith,
+                links);
     }
 
     public void write(Path file) throws IOException {
@@ -245,11 +296,14 @@ public record SitePolicy(
                 Set.of(),
                 Set.of(),
                 Set.of(),
+                Set.of(),
                 Map.of(),
                 Set.of(),
                 Map.of(),
                 Map.of(),
                 UNSTATED,
-                keptVersions);
+                keptVersions,
+                Map.of(),
+                links);
     }
 }

@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 
 /**
@@ -16,7 +18,9 @@ import org.larkspur.algebra.id.SiteId;
  * @param grace how long all versions stay after a start, so that the jobs that had pinned them can pin them again
  * @param logFolders those of the boundary log, where the number of the last publication is noted too
  * @param needsApprovals whether the policy, as it stands, admits only some scripts
- * @param trial whether it takes an export without a control total
+ * @param currency that of its amounts, or empty
+ * @param trial whether it takes an export without a control total, a currency or stated kinds
+ * @param isLinked whether the policy, as it stands, names a dataset under {@code links}
  */
 public record StoreSettings(
         SiteId site,
@@ -28,7 +32,37 @@ public record StoreSettings(
         Duration grace,
         List<Path> logFolders,
         BooleanSupplier needsApprovals,
-        boolean trial) {
+        String currency,
+        boolean trial,
+        Predicate<DatasetName> isLinked) {
+    /** For a store that links nothing. */
+    public StoreSettings(
+            SiteId site,
+            Path folder,
+            Path archiveFolder,
+            Secret keyDigestSecret,
+            Secret siteSecret,
+            IntSupplier threshold,
+            Duration grace,
+            List<Path> logFolders,
+            BooleanSupplier needsApprovals,
+            String currency,
+            boolean trial) {
+        this(
+                site,
+                folder,
+                archiveFolder,
+                keyDigestSecret,
+                siteSecret,
+                threshold,
+                grace,
+                logFolders,
+                needsApprovals,
+                currency,
+                trial,
+                _ -> false);
+    }
+
     /** For a trial's store that has no boundary log beside it, and admits any script. */
     public StoreSettings(
             SiteId site,
@@ -38,6 +72,17 @@ public record StoreSettings(
             Secret siteSecret,
             IntSupplier threshold,
             Duration grace) {
-        this(site, folder, archiveFolder, keyDigestSecret, siteSecret, threshold, grace, List.of(), () -> false, true);
+        this(
+                site,
+                folder,
+                archiveFolder,
+                keyDigestSecret,
+                siteSecret,
+                threshold,
+                grace,
+                List.of(),
+                () -> false,
+                "",
+                true);
     }
 }

@@ -89,18 +89,15 @@ public final class VersionArchive {
     /** Leaves out what the site works out or forgets by itself, so that one full export gives the hash of many appends. Empty if a schema is lost. */
     String hashOfSchemas(Publication publication, Secret siteSecret) throws IOException {
         StringBuilder text = new StringBuilder("schemas");
-        for (Publication.Part part : publication.parts()) {
+        for (Publication.Part part : publication.ownParts()) {
             if (part.needsCopy() && !isSchema(schema(part.schema()), part.schema())) {
                 return "";
             }
             SchemaFile kept = SchemaFile.read(schema(part.schema()), SchemaFile.NONE);
             Map<String, Set<String>> rare = kept.withoutRare(kept.rare()).rare();
-            text.append(Sha256.hex(new SchemaFile(
-                            kept.columns(),
-                            kept.skip(),
-                            rare,
-                            List.of(),
-                            kept.format().withoutRows())
+            text.append(Sha256.hex(new SchemaFile(kept.columns(), kept.skip(), rare, List.of())
+                    .withFormat(kept.format().withoutRows())
+                    .withBorrower(kept.borrower())
                     .json()));
         }
         return HexFormat.of().formatHex(siteSecret.derive(text.toString()), 0, 8);

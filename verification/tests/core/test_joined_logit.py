@@ -1,0 +1,139 @@
+"""Logits on the lenders' and a partner's columns together, with two dealers."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import larkspur
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose
+
+from ...harness.cluster import eventually, running_cluster
+from ...harness.data import key_of, write_csv, write_split
+from .. import expect, references
+from ..privacy.approvals import admitting_only, approve_all
+from ..privacy.tap import node_folder
+
+LENDERS = {"north": 9000, "south": 5000}
+ROWS = sum(LENDERS.values())
+RANDOM = np.random.default_rng(3)
+X = np.column_stack([RANDOM.normal(size=(ROWS, 2)), RANDOM.random(ROWS) < 0.3])
+Z = np.column_stack([0.6 * X[:, 0] + RANDOM.normal(size=ROWS), RANDOM.random(ROWS) < 0.1])
+W = references.with_ones(np.hstack([X, Z]))
+Y = (RANDOM.random((ROWS, 1)) < references.sigmoid(W @ [[0.5], [-0.4], [0.3], [0.7], [0.8], [-2]])).astype(float)
+
+READ = 'y = read("defaults"); A = cbind(read("loans"), read("bureau")); n = nrow(A)\n'
+DESCENT = """
+A = cbind(A, matrix(1, rows = n, cols = 1))
+b = matrix(0, rows = ncol(A), cols = 1)
+for (i in 1:$turns) { b = b - 2 * t(A) %*% (1 / (1 + exp(-A %*% b)) - y) / n }
+write(b, "beta")
+"""
+FIT = '[b, left, gradients] = fitLogit(A, y); write(b, "beta")'
+
+
+@pytest.fixture(scope="module")
+def joined(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("logit")
+    write_split(folder / "data", "loans", X, LENDERS)
+    write_split(folder / "data", "defaults", Y, LENDERS)
+    write_csv(folder / "data" / "credit" / "bureau.csv", key_of(np.arange(ROWS)), Z)
+    with running_cluster(folder / "run", folder / "data", rtt_ms=1, allow_masked_joins=True, dealers=2) as cluster:
+        yield cluster
+        assert cluster.failed_audits() == {}
+
+
+def masked(cluster, job=None) -> list[dict]:
+    lines = [line for node in cluster.sites + cluster.dealers for line in cluster.boundary_log(node)]
+    return [line for line in lines if line["kind"] == "masked" and job in (None, line["job"])]
+
+
+def explain(cluster, script, args):
+    with cluster.analyst() as api:
+        return api.explain(script, args)
+
+
+@contextmanager
+def naming_dealers(cluster, site, dealers):
+    def runs():
+        return explain(cluster, READ + FIT, {}).status == 200
+
+    file = node_folder(cluster, site) / "policy.json"
+    policy = file.read_text()
+    file.write_text(json.dumps(json.loads(policy) | {"dealers": dealers}))
+    try:
+        eventually(lambda: not runs(), 30, "the site to announce its policy")
+        yield
+    finally:
+        file.write_text(policy)
+        eventually(runs, 30, "the site to announce its policy")
+
+
+def test_a_descent_equals_the_pooled_one_at_about_the_price_that_was_explained(joined):
+    price = explain(joined, READ + DESCENT, {"turns": 25}).body["estimate"]["masked_bytes"]
+
+    outcome = joined.run(READ + DESCENT, {"turns": 25})
+
+    expect.matches(outcome, beta=references.descend(W, Y, 25, 2, 0)[0])
+    lines = masked(joined, outcome.job["id"])
+    assert price <= sum(line["bytes"] for line in lines) <= 2.2 * price
+    assert {line["to"] for line in lines} == {*LENDERS, "credit", "dealer-1", "dealer-2"}
+    passes = len({(line["step"], line["try"]) for line in lines})
+    assert outcome.stats["bytes_from_sites"] < 1000 * passes
+
+
+def test_without_a_common_dealer_no_row_is_read(joined):
+    sent = len(masked(joined))
+
+    with naming_dealers(joined, "south", []):
+        outcome = joined.run(READ + FIT, {})
+
+    expect.fails(outcome, "CROSS_SITE_ROWS", line=2)
+    assert "if south opted in" in outcome.error["message"] and "MB" in outcome.error["message"]
+    assert "'dealers'" in outcome.error["hint"] and len(masked(joined)) == sent
+
+
+@pytest.mark.parametrize("node", ["north", "credit", "dealer-1", "coordinator-1"])
+def test_a_fit_survives_a_restart_of_any_party(joined, node):
+    sent = len(masked(joined))
+    with ThreadPoolExecutor(1) as analyst:
+        running = analyst.submit(joined.run, READ + FIT, {})
+        eventually(lambda: len(masked(joined)) > sent + 60, 120, "some passes")
+        assert not running.done()
+        joined.kill(node)
+        eventually(lambda: joined.command("start", node, check=False).returncode == 0, 60, f"{node} to start")
+        outcome = running.result()
+
+    expect.matches(outcome, beta=references.newton(W, Y, 0)[0])
+    lines = masked(joined, outcome.job["id"])
+    assert len({line["sha256"] for line in lines}) == len(lines), "the same masks were sent twice"
+    passes = {(line["step"], line["try"]) for line in lines if line["to"] == "north" and line["what"] == "scores"}
+    assert len(passes) <= 30, "the fit began again"
+    eventually(lambda: joined.is_ready(node), 60, f"{node} to serve")
+
+
+def test_the_library_fits_both_sides_columns_in_one_search(joined):
+    columns = ["c1", "c2", "c3", "bureau.c1", "bureau.c2"]
+    client = larkspur.connect(joined.folder)
+
+    with admitting_only(joined, ["library"]):
+        expect.fails(joined.run(READ + FIT, {}), "POLICY_DENIED")
+        before = len([line for line in joined.boundary_log("north") if line["what"] == "floor"])
+        model = larkspur.LogisticRegression(penalty=None, client=client).fit("loans", "defaults", columns)
+
+    assert_allclose(np.append(model.coef_, model.intercept_), references.newton(W, Y, 0)[0].ravel(), rtol=1e-9)
+    assert len([line for line in joined.boundary_log("north") if line["what"] == "floor"]) - before == model.n_iter_
+
+
+def test_an_approved_script_runs_and_no_other(joined, tmp_path):
+    jobs = [(READ + DESCENT, {"turns": 3}), (READ + FIT, {})]
+    approvals = approve_all(joined, jobs, tmp_path, "--trust-members")
+
+    with admitting_only(joined, approvals):
+        descent, fit = (joined.run(*job) for job in jobs)
+        other = joined.run(READ + DESCENT, {"turns": 2})
+
+    expect.matches(descent, beta=references.descend(W, Y, 3, 2, 0)[0])
+    expect.matches(fit, beta=references.newton(W, Y, 0)[0])
+    expect.fails(other, "POLICY_DENIED")
