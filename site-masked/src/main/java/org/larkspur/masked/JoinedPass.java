@@ -42,7 +42,7 @@ final class JoinedPass implements Protocol {
 
     @Override
     public long bufferBytes() {
-        return ResidualPipeline.MOST_BYTES;
+        return ResidualPipeline.mostBytes(shape.rows());
     }
 
     /** A site without the tickets still meets its peer, which would otherwise wait for the call. */

@@ -26,8 +26,11 @@ final class ResidualPipeline {
     /** So many messages are on their way: 1.6 MB each way, which fills 300 Mbps at a round trip of 80 ms. */
     private static final int LAG = 3;
 
-    /** The blocks in all stages, the messages that wait for the log, one block's widest supplies, and a table's block. */
-    static final long MOST_BYTES = 14 << 20;
+    /** For each row under way: its share of the blocks in all stages, and of the messages that wait for the log. */
+    private static final int BYTES_OF_A_ROW = 750;
+
+    /** A table's block, and one block's widest supplies as they come and as they are used. */
+    private static final long FIXED_BYTES = 6 << 20;
 
     /** The columns of a block's message in one swap, and the bytes of each cell. */
     private record Swap(int cols, int cellBytes) {}
@@ -83,6 +86,10 @@ final class ResidualPipeline {
         this.throttle = throttle;
     }
 
+    static long mostBytes(long rows) {
+        return FIXED_BYTES + BYTES_OF_A_ROW * Math.min(rows, LAG * TicketMasks.PASS_ROWS);
+    }
+
     /**
      * Returns t(T) (r - q), for this site's table T and the masks q that its peer has put on the residuals r.
      *
@@ -133,10 +140,10 @@ final class ResidualPipeline {
         switch (stage) {
             case 0 -> begin(block, scores);
             case 1 -> {
-                block.message = block.sigmoid.maskedValues(block.message, block.supplies);
+                block.message = block.sigmoid.maskedValues(block.message, block.supplies, masks.values(block.rows));
                 block.supplies = null;
             }
-            case 2 -> block.message = block.sigmoid.maskedSums(block.message);
+            case 2 -> block.message = block.sigmoid.maskedSums(block.message, masks.sums(block.rows));
             case 3 -> {
                 block.residuals = block.sigmoid.shares(block.message);
                 block.sigmoid = null;
@@ -156,8 +163,8 @@ final class ResidualPipeline {
             scores[row] = reader.next();
             block.labels.set(row, 0, (long) reader.label() << SharedSigmoid.BITS);
         }
-        block.sigmoid = new SharedSigmoid(peer.calls(), reach, masks.sigmoid(block.rows));
-        block.message = block.sigmoid.maskedScores(scores);
+        block.sigmoid = new SharedSigmoid(peer.calls(), reach);
+        block.message = block.sigmoid.maskedScores(scores, masks.scores(block.rows));
     }
 
     private void multiply(RingMatrix residuals, Consumer<RingMatrix> table, RingMatrix cells, RingMatrix product)

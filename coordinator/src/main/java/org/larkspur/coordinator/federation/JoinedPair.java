@@ -77,7 +77,7 @@ final class JoinedPair implements AutoCloseable {
 
     @Override
     public void close() {
-        trips.close();
+        builds.close(trips);
     }
 
     private PairSteps.Replies tryOnce(PairSteps steps, Function<Pairing.Party, LogitGradient> sides)

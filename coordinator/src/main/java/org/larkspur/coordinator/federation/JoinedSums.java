@@ -2,6 +2,7 @@ package org.larkspur.coordinator.federation;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,7 +50,7 @@ final class JoinedSums implements AutoCloseable {
     private final Map<SiteId, DataVersion> versions;
     private final Map<SiteId, MaskedTerms> optIns;
 
-    /** By their columns, and then by lender. Those that were used longest ago come first. */
+    /** By their columns, and then by lender, from the largest. Those that were used longest ago come first. */
     private final SequencedMap<List<Fragment>, Map<SiteId, JoinedPair>> pairs = new LinkedHashMap<>(16, 0.75f, true);
 
     private final LongAdder bytesFromSites = new LongAdder();
@@ -71,7 +72,7 @@ final class JoinedSums implements AutoCloseable {
     /** @param meanwhile is run once the passes have begun */
     Answers await(Collection<JoinedSum> sums, MaskedBuilds.Task meanwhile) throws InterruptedException {
         Answers answers = new Answers();
-        Map<SiteId, List<Pass>> byLender = new HashMap<>();
+        Map<SiteId, List<Pass>> byLender = new LinkedHashMap<>();
         for (JoinedSum sum : sums.stream().distinct().toList()) {
             answers.bySum.put(sum, new ConcurrentHashMap<>());
             pairsFor(sum)
@@ -132,8 +133,10 @@ final class JoinedSums implements AutoCloseable {
     }
 
     private synchronized Map<SiteId, JoinedPair> pairsFor(JoinedSum sum) throws InterruptedException {
-        Map<SiteId, JoinedPair> byLender = pairs.computeIfAbsent(sum.columns(), _ -> new HashMap<>());
-        for (Pairing pairing : Pairing.of(sum.rows(), versions::get, optIns)) {
+        Map<SiteId, JoinedPair> byLender = pairs.computeIfAbsent(sum.columns(), _ -> new LinkedHashMap<>());
+        for (Pairing pairing : Pairing.of(sum.rows(), versions::get, optIns).stream()
+                .sorted(Comparator.comparingLong(Pairing::rows).reversed())
+                .toList()) {
             SiteId lender = pairing.caller().site();
             if (!byLender.containsKey(lender)) {
                 byLender.put(
@@ -147,7 +150,7 @@ final class JoinedSums implements AutoCloseable {
                                 sum.dealersOf(lender, optIns)));
             }
         }
-        return Map.copyOf(byLender);
+        return new LinkedHashMap<>(byLender);
     }
 
     private synchronized void dropPairsBeyond(int streams) {

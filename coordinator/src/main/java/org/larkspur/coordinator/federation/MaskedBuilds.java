@@ -261,24 +261,29 @@ final class MaskedBuilds {
     private MaskedBuild.Outcome build(Pairing pairing, RoundTrips first, StepAuthor author)
             throws InterruptedException {
         RoundTrips trips = enrolFor(first);
-        building.add(trips.attempt());
         try (BuildPrecedence.Turn turn = turnOf(pairing)) {
             PairSteps steps = new PairSteps(hub, trips, pairing, author, throttle, turn);
             return new MaskedBuild(steps, pairing, first.attempt().job(), throttle).run(places, outageOf(pairing));
         } finally {
-            trips.close();
-            building.remove(trips.attempt());
+            close(trips);
         }
     }
 
-    /** An attempt for the steps of two sites, which they log under the job's name. The caller closes it. */
+    /** An attempt for the steps of two sites, which they log under the job's name. The caller must {@link #close} it. */
     RoundTrips enrolFor(RoundTrips job) throws InterruptedException {
         long serial = serials.incrementAndGet();
         // Serials start again under each leader, while a site may still hold the last leader's build.
         AttemptId own = new AttemptId(
                 new JobId(job.attempt().job() + ".masked-" + job.resumption() + "-" + serial),
                 job.attempt().number());
-        return hub.enrol(own, job.resumption(), serial * STEPS_APART);
+        RoundTrips trips = hub.enrol(own, job.resumption(), serial * STEPS_APART);
+        building.add(own);
+        return trips;
+    }
+
+    void close(RoundTrips enrolled) {
+        enrolled.close();
+        building.remove(enrolled.attempt());
     }
 
     /** Makes a joined sum's tries. They take the same places at the sites as builds do, and time their outages apart. */

@@ -51,18 +51,18 @@ public final class SharedSigmoid {
 
     private final boolean lends;
     private final Reach reach;
-    private final SigmoidMasks masks;
 
-    /** This site's last message, which the peer's is added to. It is worked out in the place of its mask. */
+    /** This site's last message, which the peer's is added to. Each is worked out in the place of its mask. */
     private RingMatrix sent;
 
-    private SigmoidSupplies supplies;
+    // Each of the supplies is held only until it is used, since many blocks are under way at once.
+    private RingMatrix weights;
+    private RingMatrix upper;
+    private RingMatrix top;
 
-    /** @param masks are used up */
-    public SharedSigmoid(boolean lends, Reach reach, SigmoidMasks masks) {
+    public SharedSigmoid(boolean lends, Reach reach) {
         this.lends = lends;
         this.reach = reach;
-        this.masks = masks;
     }
 
     /**
@@ -70,9 +70,9 @@ public final class SharedSigmoid {
      *
      * @throws ArithmeticException if a score is not a number, or a partner's is beyond the reach
      */
-    public RingMatrix maskedScores(double[] scores) {
+    public RingMatrix maskedScores(double[] scores, RingMatrix masks) {
         double limit = lends ? reach.lendersLimit() : reach.partnersLimit();
-        sent = masks.scores();
+        sent = masks;
         for (int row = 0; row < sent.rows(); row++) {
             double score = lends ? Math.clamp(scores[row], -limit, limit) : scores[row];
             if (!(Math.abs(score) <= limit)) {
@@ -84,9 +84,11 @@ public final class SharedSigmoid {
     }
 
     /** The second message, from the peer's first. */
-    public RingMatrix maskedValues(RingMatrix peersScores, SigmoidSupplies dealt) {
-        supplies = dealt;
-        RingMatrix values = masks.values();
+    public RingMatrix maskedValues(RingMatrix peersScores, SigmoidSupplies dealt, RingMatrix masks) {
+        weights = dealt.weights;
+        upper = dealt.upper;
+        top = dealt.top;
+        RingMatrix values = masks;
         int rows = values.rows();
         double[] polynomial = new double[SigmoidCells.TERMS];
         double[] sums = new double[POINTS];
@@ -106,10 +108,11 @@ public final class SharedSigmoid {
     }
 
     /** The third message, from the peer's second, which it overwrites. */
-    public RingMatrix maskedSums(RingMatrix peersValues) {
+    public RingMatrix maskedSums(RingMatrix peersValues, RingMatrix masks) {
         peersValues.add(sent);
-        sent = masks.sums();
-        sent.add(peersValues.rowProducts(supplies.weights));
+        sent = masks;
+        sent.add(peersValues.rowProducts(weights));
+        weights = null;
         for (int row = 0; lends && row < sent.rows(); row++) {
             sent.add(row, 0, 1L << (LIFT_BITS - Long.SIZE));
         }
@@ -127,14 +130,11 @@ public final class SharedSigmoid {
             long opened = upperOf(peersSums, row);
             shares.set(row, 0, lends ? opened - (1L << (LIFT_BITS - DROPPED_BITS)) : 0);
             if (opened >>> (UPPER_BITS - 1) == 0) {
-                long low = supplies.top.low[row];
-                shares.add(
-                        row,
-                        low << UPPER_BITS,
-                        supplies.top.high[row] << UPPER_BITS | low >>> (Long.SIZE - UPPER_BITS));
+                long low = top.low[row];
+                shares.add(row, low << UPPER_BITS, top.high[row] << UPPER_BITS | low >>> (Long.SIZE - UPPER_BITS));
             }
         }
-        shares.subtract(supplies.upper);
+        shares.subtract(upper);
         return shares;
     }
 

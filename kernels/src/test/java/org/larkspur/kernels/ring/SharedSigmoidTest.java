@@ -155,22 +155,30 @@ class SharedSigmoidTest {
     /** @param chosen may change the lender's and the partner's masks */
     private BigInteger[] run(double[] lenders, double[] partners, Reach reach, Consumer<List<SigmoidMasks>> chosen) {
         int rows = lenders.length;
-        List<SigmoidMasks> masks =
-                List.of(SigmoidMasks.draw(rows, this::randomize), SigmoidMasks.draw(rows, this::randomize));
+        List<SigmoidMasks> masks = List.of(masks(rows), masks(rows));
         chosen.accept(masks);
         SigmoidSupplies drawn = SigmoidSupplies.of(bytes(SigmoidSupplies.bytes(rows, reach)), rows, reach);
         byte[] dealt = SigmoidSupplies.complete(drawn, masks.getFirst(), masks.getLast(), reach);
         received.add(dealt);
-        SharedSigmoid lender = new SharedSigmoid(true, reach, masks.getFirst());
-        SharedSigmoid partner = new SharedSigmoid(false, reach, masks.getLast());
+        SharedSigmoid lender = new SharedSigmoid(true, reach);
+        SharedSigmoid partner = new SharedSigmoid(false, reach);
 
-        RingMatrix lendersScores = carried(lender.maskedScores(lenders), SharedSigmoid.SCORE_BYTES);
-        RingMatrix partnersScores = carried(partner.maskedScores(partners), SharedSigmoid.SCORE_BYTES);
+        RingMatrix lendersScores =
+                carried(lender.maskedScores(lenders, masks.getFirst().scores()), SharedSigmoid.SCORE_BYTES);
+        RingMatrix partnersScores =
+                carried(partner.maskedScores(partners, masks.getLast().scores()), SharedSigmoid.SCORE_BYTES);
         RingMatrix lendersValues = carried(
-                lender.maskedValues(partnersScores, SigmoidSupplies.of(dealt, rows, reach)), SharedSigmoid.SUM_BYTES);
-        RingMatrix partnersValues = carried(partner.maskedValues(lendersScores, drawn), SharedSigmoid.SUM_BYTES);
-        RingMatrix lendersSums = carried(lender.maskedSums(partnersValues), SharedSigmoid.SUM_BYTES);
-        RingMatrix partnersSums = carried(partner.maskedSums(lendersValues), SharedSigmoid.SUM_BYTES);
+                lender.maskedValues(
+                        partnersScores,
+                        SigmoidSupplies.of(dealt, rows, reach),
+                        masks.getFirst().values()),
+                SharedSigmoid.SUM_BYTES);
+        RingMatrix partnersValues = carried(
+                partner.maskedValues(lendersScores, drawn, masks.getLast().values()), SharedSigmoid.SUM_BYTES);
+        RingMatrix lendersSums =
+                carried(lender.maskedSums(partnersValues, masks.getFirst().sums()), SharedSigmoid.SUM_BYTES);
+        RingMatrix partnersSums =
+                carried(partner.maskedSums(lendersValues, masks.getLast().sums()), SharedSigmoid.SUM_BYTES);
         RingMatrix sums = lender.shares(partnersSums);
         sums.add(partner.shares(lendersSums));
         return IntStream.range(0, rows).mapToObj(row -> sums.get(row, 0)).toArray(BigInteger[]::new);
@@ -207,6 +215,13 @@ class SharedSigmoidTest {
                     .add(BigDecimal.ONE);
         }
         return (score > 0 ? exp : BigDecimal.ONE).divide(exp.add(BigDecimal.ONE), DIGITS);
+    }
+
+    private SigmoidMasks masks(int rows) {
+        SigmoidMasks masks = new SigmoidMasks(
+                new RingMatrix(rows, 1), new RingMatrix(rows, SharedSigmoid.POINTS), new RingMatrix(rows, 1));
+        List.of(masks.scores(), masks.values(), masks.sums()).forEach(this::randomize);
+        return masks;
     }
 
     private void randomize(RingMatrix matrix) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.larkspur.kernels.ring.Reach;
 import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.kernels.ring.SharedSigmoid;
 import org.larkspur.kernels.ring.SigmoidMasks;
 import org.larkspur.kernels.ring.SigmoidSupplies;
 
@@ -20,18 +21,35 @@ public record TicketMasks(SharedSeed seed) {
 
     /** One pass's draws, block after block. For one thread. */
     public static final class Pass {
-        private final Masks sigmoid;
+        private final Masks scores;
+        private final Masks values;
+        private final Masks sums;
         private final Masks supplies;
         private final Masks residuals;
 
         private Pass(SharedSeed seed, int ticket) {
-            sigmoid = seed.masks("sigmoid", ticket);
+            scores = seed.masks("scores", ticket);
+            values = seed.masks("values", ticket);
+            sums = seed.masks("sums", ticket);
             supplies = seed.masks("supplies", ticket);
             residuals = residualMasks(seed, ticket);
         }
 
+        /** The dealer draws a block's three together, and the site each as it needs it. */
         public SigmoidMasks sigmoid(int rows) {
-            return SigmoidMasks.draw(rows, sigmoid::fill);
+            return new SigmoidMasks(scores(rows), values(rows), sums(rows));
+        }
+
+        public RingMatrix scores(int rows) {
+            return drawn(scores, rows, 1);
+        }
+
+        public RingMatrix values(int rows) {
+            return drawn(values, rows, SharedSigmoid.POINTS);
+        }
+
+        public RingMatrix sums(int rows) {
+            return drawn(sums, rows, 1);
         }
 
         /** Only the partner's are drawn. */
@@ -83,9 +101,13 @@ public record TicketMasks(SharedSeed seed) {
 
     /** What the dealer adds to its term before it sends that to the site's peer, and the site takes off its own. */
     public RingMatrix padOfTerm(int peersCols) {
-        RingMatrix pad = new RingMatrix(peersCols, TICKETS);
-        seed.masks("term", 0).fill(pad);
-        return pad;
+        return drawn(seed.masks("term", 0), peersCols, TICKETS);
+    }
+
+    private static RingMatrix drawn(Masks stream, int rows, int cols) {
+        RingMatrix masks = new RingMatrix(rows, cols);
+        stream.fill(masks);
+        return masks;
     }
 
     private static Masks residualMasks(SharedSeed seed, int ticket) {
