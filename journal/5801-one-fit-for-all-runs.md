@@ -21,6 +21,6 @@ unless it is whole, so for any spread under 256 each run had other columns. `2 ^
 differ between runs in their last bits and do not decide the result.
 
 **No X'Z, and no fit of the lenders' own.** The first curvature is each side's own correlations. The design's prototype needed 19 to 24 gradients with both, and about 30 with only the lenders' fit, for 31 columns.
-Here 13 to 20 were enough for 2 to 8 columns. Wider books have not been tried. The gain is that a fit needs no masked product, and so cannot be refused for one.
+Here 13 to 20 were enough for 2 to 8 columns. On the generated tape, with 210,000 rows at 14 lenders and 17+8 columns, the library's fit took 33 gradients and one stream. It was not compared with a pooled fit, and wider books have not been tried. The gain is that a fit needs no masked product, and so cannot be refused for one.
 
 A fit whose columns differ between runs, as with a fill that the script itself computes, is still made once for each run. The library's come from an earlier job, and are the same.

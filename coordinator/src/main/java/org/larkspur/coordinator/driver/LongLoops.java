@@ -29,7 +29,7 @@ final class LongLoops {
                     ErrorCode.LIMIT_EXCEEDED,
                     "the script's masked exchange would take %.0f hours on the busiest link, and a job may take %d"
                             .formatted(plan.estimate().maskedSeconds() / 3600, MOST_TIME.toHours()),
-                    "For a logit on joined columns call fitLogit, which needs about 24 gradients. Or name fewer sites.");
+                    "For a logit on joined columns call fitLogit, which needs about 30 gradients. Or name fewer sites.");
         }
         List<Explanation.Operator> repeated = plan.operators().stream()
                 .filter(operator -> operator.times() >= WORTH_COUNTING)

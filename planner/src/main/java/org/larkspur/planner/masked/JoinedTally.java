@@ -19,7 +19,7 @@ public final class JoinedTally {
 
     private static final int PASSES_OF_A_STREAM = 64;
 
-    public static final int GRADIENTS_OF_A_FIT = 24;
+    public static final int GRADIENTS_OF_A_FIT = 30;
 
     /** Two connections are made, the floors are compared, and the first block takes four swaps. */
     private static final int ROUND_TRIPS_OF_A_PASS = 10;
