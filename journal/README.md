@@ -1017,3 +1017,7 @@ One entry for each bug, under its id.
 - [5801](5801-one-fit-for-all-runs.md) One fit for all of a script's runs
 - [5004](5004-the-prepared-column.md) The interface of a prepared column
 - [5005](5005-the-certificate.md) The interface of a version's certified groups
+- [5006](5006-where-the-time-goes.md) Where the time goes
+- [5600](5600-what-filled-the-sites-heaps.md) What filled the sites' heaps, and how the policy is charged
+- [5601](5601-pairs-are-counted-from-bitmaps.md) Pairs of sets are counted from bitmaps, once for each version
+- [5602](5602-what-the-benchmarks-analysts-leave-out.md) What the benchmark's analysts leave out under approvals
