@@ -31,6 +31,7 @@ public final class Aspects {
     private static final int MOST_FACTORS = 8192;
 
     private final MaskedOperand operand;
+    private final RowParts parts;
     private final List<RowExpr> extras;
     private final int factors;
     private final int beforePresence;
@@ -40,6 +41,7 @@ public final class Aspects {
     private final int[] origins;
 
     Aspects(MaskedOperand operand, RowParts parts) {
+        this.parts = parts;
         this.operand = operand;
         this.extras = new ArrayList<>(InnerFilter.vectorsIn(
                 List.of(operand.side().left(), operand.side().weight())));
@@ -113,6 +115,7 @@ public final class Aspects {
         public double[] next() {
             System.arraycopy(rows.next(), 0, row, 0, operand.cols());
             rows.copy(row, cells());
+            row[row.length - 2] = 2 * row[row.length - 2] + (parts.isNew().test((long) position) ? 1 : 0);
             row[row.length - 1] = position++;
             double weight = row[columns()];
             for (int index = 0; index < origins.length; index++) {
