@@ -3,7 +3,7 @@ package org.larkspur.masked;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.LogitGradient;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Variety;
 import org.larkspur.gate.Verdict;
@@ -28,32 +28,33 @@ final class TicketStream implements Protocol {
     private static final int TERMS_HELD = 3;
 
     private final Assignment assignment;
-    private final Fragment.Sums side;
+    private final LogitGradient side;
     private final MaskedProductShape shape;
     private final int cols;
     private final int peerCols;
 
     TicketStream(Assignment assignment) {
         this.peerCols = assignment.deal().getPeerCols() - 1;
-        if (!(assignment.side() instanceof Fragment.Sums sums) || peerCols < 1) {
-            throw new IllegalArgumentException("not the columns of a joined sum");
-        }
         this.assignment = assignment;
-        this.side = sums;
-        this.shape = assignment.shapeWith(side.input());
-        this.cols = side.resultCols();
+        this.side = LogitGradient.ofStreamed(assignment.side())
+                .filter(_ -> peerCols >= 1)
+                .orElseThrow(() -> new IllegalArgumentException("not the columns and the label of a joined sum"));
+        this.shape = assignment.shapeWith(side.columns());
+        this.cols = side.columns().cols();
     }
 
     @Override
     public List<RowExpr> roots() {
-        return side.roots();
+        return side.streamed().roots();
     }
 
     @Override
     public long bufferBytes() {
         long cells = (long) BLOCKS_HELD * MaskedProductShape.BLOCK_CELLS
                 + (long) TERMS_HELD * (cols + peerCols) * TicketMasks.TICKETS;
-        return Variety.mostBytes(assignment.rules()) * cols + cells * RingMatrix.CELL_BYTES + assignment.bytesOfCount();
+        return Variety.mostBytes(assignment.rules()) * (cols + 1)
+                + cells * RingMatrix.CELL_BYTES
+                + assignment.bytesOfCount();
     }
 
     @Override

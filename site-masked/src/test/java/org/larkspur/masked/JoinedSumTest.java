@@ -243,6 +243,24 @@ class JoinedSumTest {
     }
 
     @Test
+    void ticketsServeOnlyTheLabelThatWasCertified() {
+        assertThat(stream().refusals()).isEmpty();
+        label = LOANS.select(1);
+
+        assertThat(pass(0, USUAL).refusals()).containsExactly(Refusal.PEER_LOST, Refusal.PEER_LOST);
+    }
+
+    /** The gradient at zero has the amount's sum over the label's rows, of which there might be one. */
+    @Test
+    void aSparseAmountIsNotStreamedUntilItsRowsWithTheLabelAreCounted() throws IOException {
+        RowExpr flag = LOANS.select(0).zip(BinaryOp.GREATER, RowExpr.constant(1.5));
+        partnersColumns = RowExpr.concat(List.of(LOANS.select(0), flag.zip(BinaryOp.MULTIPLY, LOANS.select(3))));
+
+        assertThat(stream().lenders.join().message().hasOrder()).isTrue();
+        assertThat(maskedLines()).isZero();
+    }
+
+    @Test
     void aSiteTakesOnlyADealerThatItsPolicyAndItsConfigurationName() throws IOException {
         Wire.Deal deal = deal(true, Wire.Joined.newBuilder().setStream(Wire.Nothing.getDefaultInstance()));
         assertThat(objectionTo(deal)).isEmpty();
@@ -271,14 +289,14 @@ class JoinedSumTest {
         return lender.joins.objectionTo(
                 deal,
                 new Purpose(Party.ADA, new Stamp(ATTEMPT, 1, 1), lender.version()),
-                new Work(List.of(lenders(USUAL).columnSums()), Set.of()));
+                new Work(List.of(lenders(USUAL).streamed()), Set.of()));
     }
 
     private Try stream() {
         return ask(
                 Wire.Joined.newBuilder().setStream(Wire.Nothing.getDefaultInstance()),
-                lenders(USUAL).columnSums(),
-                partners(USUAL).columnSums());
+                lenders(USUAL).streamed(),
+                partners(USUAL).streamed());
     }
 
     private Try pass(int ticket, double... coefficients) {

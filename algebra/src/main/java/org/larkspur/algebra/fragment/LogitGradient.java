@@ -1,5 +1,6 @@
 package org.larkspur.algebra.fragment;
 
+import java.util.List;
 import java.util.Optional;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
@@ -44,5 +45,24 @@ public record LogitGradient(Cohort cohort, RowExpr columns, Matrix coefficients,
     /** The same sum without the curve. It is the same for all coefficients. */
     public Fragment.Sums columnSums() {
         return new Fragment.Sums(cohort, columns);
+    }
+
+    /** What a stream is asked for with: the sums of the columns and of the label, which is all that the tickets then serve. */
+    public Fragment.Sums streamed() {
+        return new Fragment.Sums(cohort, RowExpr.concat(List.of(columns, label)));
+    }
+
+    /** The inverse of {@link #streamed}, with coefficients of zero. Empty if the fragment is spelled otherwise. */
+    public static Optional<LogitGradient> ofStreamed(Fragment fragment) {
+        return fragment instanceof Fragment.Sums(Cohort cohort, RowExpr both)
+                        && both.op() instanceof RowOp.Concat
+                        && both.inputs().size() == 2
+                        && both.input(1).cols() == 1
+                ? Optional.of(new LogitGradient(
+                        cohort,
+                        both.input(0),
+                        Matrix.column(new double[both.input(0).cols()]),
+                        both.input(1)))
+                : Optional.empty();
     }
 }

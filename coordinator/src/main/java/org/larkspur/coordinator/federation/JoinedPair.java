@@ -84,7 +84,7 @@ final class JoinedPair implements AutoCloseable {
             throws InterruptedException {
         if (nextTicket >= TicketMasks.TICKETS) {
             PairSteps.Replies streamed = steps.ask(
-                    party -> sides.apply(party).columnSums(),
+                    party -> sides.apply(party).streamed(),
                     (party, _) -> dealTo(party, joined().setStream(Wire.Nothing.getDefaultInstance())));
             if (!streamed.areShares()) {
                 return noted(streamed);

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
@@ -23,6 +24,7 @@ import org.larkspur.gate.view.ColumnView;
  *   <li>the plain columns, with no weight or pivot;
  *   <li>the factors that may be filters inside the operand;
  *   <li>the datasets' own columns behind the shifts. Undoing a shift by arithmetic would leave dust for zeros;
+ *   <li>the label, if there is one;
  *   <li>whether each of some stored columns has a value;
  *   <li>the row's part, and its position in the product.
  * </ol>
@@ -50,6 +52,7 @@ public final class Aspects {
             throw Declined.because(Refusal.TOO_LARGE);
         }
         int[] unshifted = unshift();
+        parts.label().ifPresent(extras::add);
         this.beforePresence = extraCols();
         extras.addAll(parts.present());
         extras.add(parts.number());
@@ -86,6 +89,12 @@ public final class Aspects {
     IntStream factors() {
         int first = cells() + columns();
         return IntStream.concat(IntStream.of(columns()), IntStream.range(first, first + factors));
+    }
+
+    OptionalInt label() {
+        return parts.label().isPresent()
+                ? OptionalInt.of(cells() + columns() + beforePresence - 1)
+                : OptionalInt.empty();
     }
 
     IntStream presences() {

@@ -20,28 +20,28 @@ public final class JoinedColumns {
      */
     record Column(int exponent, double mean, double unit, double twoLargest, double leading, long nonZero) {}
 
-    final Fragment.Sums side;
+    final LogitGradient side;
     final Rules rules;
     final List<Column> columns;
 
     /** For the lender's columns and then the partner's: the power of two of the cover's deviation, in the sum's last place. */
     final List<Integer> coverBits;
 
-    JoinedColumns(Fragment.Sums side, Rules rules, List<Column> columns, List<Integer> coverBits) {
+    JoinedColumns(LogitGradient side, Rules rules, List<Column> columns, List<Integer> coverBits) {
         this.side = side;
         this.rules = rules;
         this.columns = columns;
         this.coverBits = coverBits;
     }
 
-    /** Whether the gradient is over these very columns and rows, and their certificate holds under those rules. */
+    /** Whether the gradient is over these very columns, label and rows, and their certificate holds under those rules. */
     public boolean serve(LogitGradient gradient, Rules now) {
-        return side.equals(gradient.columnSums()) && rules.equals(now);
+        return side.streamed().equals(gradient.streamed()) && rules.equals(now);
     }
 
     /** One pass over the cells in fixed point, for one thread. Every pass gets the same cells. */
     public CellReader readCells(Function<List<RowExpr>, RowStream> range) {
-        return new CellReader(operand(side, range).read());
+        return new CellReader(operand(side.columnSums(), range).read());
     }
 
     static MaskedOperand operand(Fragment.Sums side, Function<List<RowExpr>, RowStream> range) {

@@ -71,20 +71,24 @@ public final class JoinedGate {
 
     /**
      * Settles rules 3 and 5 for all coefficients, since the curve is never zero. The partner's columns must pass as a masked
-     * product with the lender's cohort would.
+     * product with the lender's cohort would. The label's classes must share enough rows with the partner's values and amounts.
      *
-     * @param verdict on the side, as if a job had asked for it
+     * @param verdict on the sums of the side's columns and label, as if a job had asked for it
      * @return a share without cells, or an order for the supplies of a secret count
      * @throws Declined if a rule is broken, or cannot be shown to hold
      */
     public AdditiveShare prepare(
-            Fragment.Sums side, Verdict verdict, RowParts parts, JointGate.Counting counting, Streaming streaming)
+            LogitGradient side, Verdict verdict, RowParts parts, JointGate.Counting counting, Streaming streaming)
             throws IOException, InterruptedException {
         requireCleared(verdict);
         require(peer.calls() || side.cohort().filters().isEmpty());
-        JointGate joint =
-                new JointGate(new MaskedProductShape(shape.rows(), 2, shape.hostCols()), rules, parts, peer, throttle);
-        Survey own = joint.survey(JoinedColumns.operand(side, range));
+        JointGate joint = new JointGate(
+                new MaskedProductShape(shape.rows(), 2, shape.hostCols()),
+                rules,
+                parts.withLabel(side.label()),
+                peer,
+                throttle);
+        Survey own = joint.survey(JoinedColumns.operand(side.columnSums(), range));
         Survey shown = peer.calls()
                 ? joint.survey(JoinedColumns.operand(new Fragment.Sums(side.cohort(), RowExpr.ONE), range))
                 : own;
@@ -93,7 +97,7 @@ public final class JoinedGate {
             return order.get();
         }
         List<JoinedColumns.Column> columns =
-                IntStream.range(0, side.resultCols()).mapToObj(own::joined).toList();
+                IntStream.range(0, side.columns().cols()).mapToObj(own::joined).toList();
         streaming.stream(new JoinedColumns(side, rules, columns, agreeCover(columns)));
         return new AdditiveShare(Wire.Share.getDefaultInstance(), 0, OptionalLong.empty());
     }

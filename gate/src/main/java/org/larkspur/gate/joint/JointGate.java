@@ -188,12 +188,23 @@ public final class JointGate {
             for (int j = 0; j < hosts.size(); j++) {
                 Outline.RowSet one = callers.get(i);
                 Outline.RowSet other = hosts.get(j);
-                if (one.getLeastRows() + other.getLeastRows() - shape.rows() < rules.threshold()
-                        && (divides(one, other) || divides(other, one))) {
-                    doubts.add(i, j, rules.threshold());
+                long least = Math.max(leastShared(one, other), leastShared(other, one));
+                if (least > 0 && one.getLeastRows() + other.getLeastRows() - shape.rows() < least) {
+                    doubts.add(i, j, least);
                 }
             }
         }
+    }
+
+    /** How many rows two sets must share, if they share any. A rare class may meet an amount in few rows, but not in two people's. */
+    private long leastShared(Outline.RowSet one, Outline.RowSet other) {
+        boolean isClass = has(one, Outline.Role.CLASS);
+        if (divides(one, other) || (isClass && has(other, Outline.Role.PRESENT))) {
+            return rules.threshold();
+        }
+        return isClass && has(other, Outline.Role.AMOUNT)
+                ? Math.min(2L * rules.rowsPerPerson() + 1, rules.threshold())
+                : 0;
     }
 
     /** Whether a sum over the rows in both sets follows from the product and others that may leave. */

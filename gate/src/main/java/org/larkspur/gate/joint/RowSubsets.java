@@ -55,7 +55,11 @@ final class RowSubsets {
 
     private final NavigableSet<Long> batches = new TreeSet<>(List.of(0L));
 
-    /** The first candidates are the supports of the cells, in order. */
+    /**
+     * The first candidates are the supports of the cells, in order.
+     *
+     * @param levels those of the plain columns come first
+     */
     RowSubsets(Aspects aspects, List<Levels> levels, List<Long> batches) {
         this.batches.addAll(batches);
         for (int cell = 0; cell < aspects.cells(); cell++) {
@@ -68,6 +72,16 @@ final class RowSubsets {
             some.sets(aspects)
                     .forEach(set -> add(set, some.isFilter() ? Outline.Role.LEVEL : Outline.Role.OTHER_CODES));
         }
+        aspects.label().ifPresent(label -> {
+            add(RowSubset.differing(aspects, label, 0), Outline.Role.CLASS);
+            add(RowSubset.differing(aspects, label, 1), Outline.Role.CLASS);
+            int[] raw = aspects.judged().limit(aspects.columns()).toArray();
+            for (int col = 0; col < raw.length; col++) {
+                if (!levels.get(col).isFilter()) {
+                    add(RowSubset.differing(aspects, raw[col], 0), Outline.Role.AMOUNT);
+                }
+            }
+        });
     }
 
     void measure(double[] row) {

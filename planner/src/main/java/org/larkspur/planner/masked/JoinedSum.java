@@ -89,13 +89,13 @@ public record JoinedSum(MaskedProduct rows, LogitGradient lenders, LogitGradient
         return holdouts;
     }
 
-    /** What sites are sent in its place, for their policies to judge: each side's columns, and its own gradient. */
+    /** What sites are sent in its place, for their policies to judge: each side's columns and label, and its own gradient. */
     public List<Fragment> sides() {
-        return List.of(lenders.columnSums(), lenders.fragment(), partners.columnSums(), partners.fragment());
+        return List.of(lenders.streamed(), lenders.fragment(), partners.streamed(), partners.fragment());
     }
 
     /** All that decides its stream. */
     public List<Fragment> columns() {
-        return List.of(lenders.columnSums(), partners.columnSums());
+        return List.of(lenders.streamed(), partners.streamed());
     }
 }
