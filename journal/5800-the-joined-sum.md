@@ -28,8 +28,14 @@ and `MaskedBuild` and `JoinedPair` show its two uses. The first cut of the inter
 | A broken pass repeats with the next ticket | Any broken try streams again | One rule for every fault. A round trip that the coordinator repeats takes the next ticket |
 | Cover is a Gaussian double | and uniform bits below it | Its deviation is up to 2^70 of the sum's last place, so a double alone would leave the sum's lowest 17 bits bare |
 
-**The label is not certified against the partner's columns.** Taking the curve out of `sigmoid(s) - y` leaves y, so the strictest reading asks for Z'y as a masked product. A flag of 3% and defaults of 7% share 9 rows at a lender
+**The label is only partly certified against the partner's columns.** Taking the curve out of `sigmoid(s) - y` leaves y, so the strictest reading asks for Z'y as a masked product. A flag of 3% and defaults of 7% share 9 rows at a lender
 of 4,200, so that would refuse most real books. A local logit's gradient is not judged so either. The manual says what the gradient at zero tells.
+
+At first it was not certified at all, and that leaked under the library: a label of 350 misses and one hit gave that person's score. Now the stream names the label (`LogitGradient.streamed`), and its tickets serve no other.
+Each class must share none or a threshold of rows with those in which a linked column has a value, and none or more than two people's with a column that is no flag. So a lender with a few dozen defaults is now refused.
+Not covered: flags; an unlinked column that is mostly one value other than zero, as after a fill; and one amount that dominates the few that a class shares.
+
+With the only dealer cut off in the middle of a fit over 14 lenders, the job ended 170 s later with `SiteUnreachable`, and a hint that names the dealer (one run, on a loaded machine).
 
 ## Measured
 
