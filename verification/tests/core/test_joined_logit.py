@@ -77,7 +77,8 @@ def test_a_descent_equals_the_pooled_one_at_about_the_price_that_was_explained(j
 
     expect.matches(outcome, beta=references.descend(W, Y, 25, 2, 0)[0])
     lines = masked(joined, outcome.job["id"])
-    assert price <= sum(line["bytes"] for line in lines) <= 2.2 * price
+    # The price has 25 passes for each of two runs, which may share their first.
+    assert 0.97 * price <= sum(line["bytes"] for line in lines) <= 2.2 * price
     assert {line["to"] for line in lines} == {*LENDERS, "credit", "dealer-1", "dealer-2"}
     passes = len({(line["step"], line["try"]) for line in lines})
     assert outcome.stats["bytes_from_sites"] < 1000 * passes
