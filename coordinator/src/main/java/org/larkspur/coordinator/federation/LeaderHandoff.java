@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.larkspur.algebra.catalog.Currencies;
+import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.catalog.Withheld;
 import org.larkspur.algebra.id.DataVersion;
@@ -51,6 +52,7 @@ final class LeaderHandoff {
             List<Withheld> withheld,
             Optional<MaskedTerms> masked,
             boolean needsApprovals,
+            LinkTerms links,
             List<Currencies> currencies) {
         static Recorded of(Announcement announcement) {
             return new Recorded(
@@ -59,6 +61,7 @@ final class LeaderHandoff {
                     announcement.withheld(),
                     announcement.masked(),
                     announcement.needsApprovals(),
+                    announcement.links(),
                     Currencies.of(announcement.holdings()));
         }
     }
