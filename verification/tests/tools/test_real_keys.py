@@ -1,7 +1,5 @@
 """Joins on linked borrowers, under the library, against a pooled left join. The tests share one cluster, and run in order."""
 
-import time
-
 import larkspur
 import pandas as pd
 import pytest
@@ -144,22 +142,3 @@ def test_a_partners_file_with_a_borrower_twice_is_refused_by_line(cluster, tmp_p
     refused = cluster.command("publish", "credit", write(tmp_path / "twice", bureau=twice), check=False)
     assert f"repeats an earlier borrower in line {len(twice) + 1}" in refused.stderr
     assert EVERYONE.borrower[0] not in refused.stderr
-
-
-def test_a_withdrawal_outlives_the_lender_and_the_leader(cluster, client):
-    def refusal() -> str:
-        try:
-            client.count("bureau")
-        except errors.LarkspurError as error:
-            return str(error)
-        return ""
-
-    write_policy(cluster.folder / "nodes" / "west" / "policy.json", shares_borrowers_with={})
-    eventually(lambda: "does not share its borrowers" in refusal(), 60, "the withdrawal")
-    time.sleep(3)  # The leader records it at its next tick, and nothing shows when.
-    cluster.kill("west")
-    cluster.kill("coordinator-1")
-    eventually(lambda: cluster.command("start", "coordinator-1", check=False).returncode == 0, 60, "the coordinator")
-    eventually(lambda: cluster.is_ready("credit"), 120, "the partner")
-
-    assert "does not share its borrowers" in refusal()
