@@ -77,14 +77,14 @@ final class JoinedPair implements AutoCloseable {
 
     @Override
     public void close() {
-        trips.close();
+        builds.close(trips);
     }
 
     private PairSteps.Replies tryOnce(PairSteps steps, Function<Pairing.Party, LogitGradient> sides)
             throws InterruptedException {
         if (nextTicket >= TicketMasks.TICKETS) {
             PairSteps.Replies streamed = steps.ask(
-                    party -> sides.apply(party).columnSums(),
+                    party -> sides.apply(party).streamed(),
                     (party, _) -> dealTo(party, joined().setStream(Wire.Nothing.getDefaultInstance())));
             if (!streamed.areShares()) {
                 return noted(streamed);
