@@ -1022,3 +1022,4 @@ One entry for each bug, under its id.
 - [5601](5601-pairs-are-counted-from-bitmaps.md) Pairs of sets are counted from bitmaps, once for each version
 - [5602](5602-what-the-benchmarks-analysts-leave-out.md) What the benchmark's analysts leave out under approvals
 - [5520](5520-a-second-reading-of-the-accuracy-changes.md) A second reading of the changes to the accuracy check
+- [5340](5340-four-holes-in-the-ledgers-id-and-the-holders-lists.md) Four holes in the ledger's id and the lists of holders

@@ -56,8 +56,8 @@ final class MembershipReview {
         } else if (!membership.knows(site) && !isMissed.test(site)) {
             return Sites.Removal.UNKNOWN;
         }
-        if (!membership.hasLeft(site)) {
-            commit(term, SiteMembership.removal(site, operator, Instant.now()));
+        if (!membership.removed().contains(site)) {
+            commit(term, membership.removal(site, operator, Instant.now()));
             LOG.warn(
                     "{} has left the consortium, removed by the operator {}, and jobs now run without it",
                     site,

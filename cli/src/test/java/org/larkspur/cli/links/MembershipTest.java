@@ -2,6 +2,7 @@ package org.larkspur.cli.links;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.larkspur.cli.links.Questions.BUREAU;
 import static org.larkspur.cli.links.Questions.LOANS;
 import static org.larkspur.cli.links.Questions.scoreOf;
@@ -43,6 +44,7 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.Messages;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.testing.KnownIssue;
 
 /** What one site says, or has not yet said, stops no job that does not need it. */
 @Timeout(120)
@@ -552,6 +554,98 @@ class MembershipTest {
         assertThat(job).isNotDone();
     }
 
+    @Test
+    void aJobThatNamesAForgottenHolderDoesNotOpenWithoutIt() throws Exception {
+        forgetThatLender2HoldsAdded();
+
+        assertThat(openedOn("alone", ADDED, world.lender1).versions()).containsOnlyKeys(world.lender1.id);
+        assertFailsFor(world.lender2, openingOn("both", ADDED, Set.of(world.lender1.id, world.lender2.id)));
+    }
+
+    /** The Python client's {@code without} names the other sites of the catalog. */
+    @Test
+    @KnownIssue(value = "G4: a job cannot say which sites it leaves out", symptom = "opened without lender")
+    void aJobThatLeavesOutOneSiteLeavesOutNoOtherAfterARestoreWithOldSettings() throws Exception {
+        leadWith(2, withoutLender2);
+        world.started().advance(5);
+        restoreAfterLender2HasJoined();
+
+        Set<SiteId> others = new TreeSet<>(
+                world.hub().health().stream().map(SiteHealth::site).toList());
+        others.remove(world.partner.id);
+        assertFailsFor(world.lender2, openingOn("job", LOANS, others));
+    }
+
+    @Test
+    void aRestoredRemovalDoesNotLeaveOutAHolderThatWasAdmittedAgain() throws Exception {
+        world.started().advance(5);
+        world.remove(world.lender2);
+        leadWith(2, withoutLender2);
+        world.advance(10);
+        restoreAfterLender2HasJoined();
+
+        assertFailsFor(world.lender2, world.opening(FIRST, "job", LOANS));
+
+        world.remove(world.lender2);
+        leadWith(10, withoutLender2);
+        assertThat(opened("removed-again").versions()).containsOnlyKeys(world.lender1.id);
+    }
+
+    @Test
+    void aRemovalThatTheSitesKnowOfOutlastsARestore() throws Exception {
+        world.started().advance(5);
+        world.remove(world.lender2);
+        leadWith(2, withoutLender2);
+        world.advance(10);
+        Map<String, byte[]> backup = new HashMap<>(world.register.withPrefix(""));
+        backup.put(HistoryLoss.KEY, new byte[] {1});
+        putBack(backup, withoutLender2);
+
+        assertThat(opened("job").versions()).containsOnlyKeys(world.lender1.id);
+    }
+
+    @Test
+    @KnownIssue(value = "G4: a newcomer is not told of a forgotten holder", symptom = "opened without lender")
+    void aForgottenHolderIsStillNeededOnceOnlyALaterOneIsLeft() throws Exception {
+        forgetThatLender2HoldsAdded();
+        publishFirst(world.partner);
+        world.kill(world.lender1);
+        world.remove(world.lender1);
+        leadWith(10, List.of(world.lender2.id, world.partner.id));
+        world.advance(10);
+
+        assertFailsFor(world.lender2, world.opening(FIRST, "job", ADDED));
+    }
+
+    private void forgetThatLender2HoldsAdded() throws Exception {
+        world.started().advance(5);
+        publishFirst(world.lender1);
+        Map<String, byte[]> snapshot = world.register.withPrefix("");
+        publishFirst(world.lender2);
+        world.kill(world.lender2);
+        putBack(snapshot, all).unheard.add(world.lender2.id);
+        world.advance(10);
+    }
+
+    private void restoreAfterLender2HasJoined() throws Exception {
+        Map<String, byte[]> backup = new HashMap<>(world.register.withPrefix(""));
+        backup.put(HistoryLoss.KEY, new byte[] {1});
+        leadWith(3, all);
+        world.advance(10);
+        assertThat(opened("joined").versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
+        putBack(backup, withoutLender2);
+        world.advance(10);
+    }
+
+    private void assertFailsFor(TestSite site, Future<Federation> job) {
+        world.advance(130);
+        assertThat(catchThrowable(() -> world.finish(job)))
+                .as("opened without %s", site.id)
+                .isNotNull()
+                .hasFieldOrPropertyWithValue("code", ErrorCode.SITE_UNREACHABLE)
+                .hasMessageContaining(site.id.name());
+    }
+
     private void leadAnew(long term) {
         world.restart(FIRST);
         world.hub().lead(term);
@@ -590,9 +684,13 @@ class MembershipTest {
     }
 
     private Federation openedOn(String job, DatasetName dataset, TestSite site) throws Exception {
-        Submission named = new Submission(
-                Questions.SUBMISSION.analyst(), "print(1)", new TreeMap<>(), new TreeSet<>(Set.of(site.id)));
-        return world.finish(world.begin(() -> world.hub().open(Questions.attempt(job), named, Set.of(dataset))));
+        return world.finish(openingOn(job, dataset, Set.of(site.id)));
+    }
+
+    private Future<Federation> openingOn(String job, DatasetName dataset, Set<SiteId> sites) throws Exception {
+        Submission named =
+                new Submission(Questions.SUBMISSION.analyst(), "print(1)", new TreeMap<>(), new TreeSet<>(sites));
+        return world.begin(() -> world.hub().open(Questions.attempt(job), named, Set.of(dataset)));
     }
 
     /** Returns once the site has announced that it means to publish a new dataset. */

@@ -116,7 +116,7 @@ final class Simulation implements AutoCloseable {
 
     /** Commits what an operator's command does. */
     void remove(TestSite site) {
-        commit(SiteMembership.removal(site.id, new AnalystId("ada"), Instant.EPOCH));
+        commit(new SiteMembership(register).removal(site.id, new AnalystId("ada"), Instant.EPOCH));
     }
 
     private void commit(Map<String, byte[]> entries) {

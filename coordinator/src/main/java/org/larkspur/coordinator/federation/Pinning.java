@@ -125,8 +125,7 @@ final class Pinning {
         if (!sites.isEmpty()) {
             // A site that has just announced itself must be on the lists that go with the request.
             hub.holders().revise();
-            Wire.Open open =
-                    requestTo(sites, resumed.isEmpty() && submission.sites().isEmpty());
+            Wire.Open open = requestTo(sites);
             trips.make(sites, (site, stamp, _, _) -> message(open, site, stamp, resumed.get(site)))
                     .outcomes()
                     .forEach((site, outcome) -> {
@@ -136,7 +135,7 @@ final class Pinning {
                                     long nextStep,
                                     Set<Lineage> held,
                                     List<SiteId> others) -> {
-                                leftOut.addAll(others);
+                                others.stream().filter(submission::includes).forEach(leftOut::add);
                                 valuesHeld.put(site, held);
                                 pinned.put(site, announcement);
                                 trips.pinned(site, announcement.version());
@@ -157,8 +156,8 @@ final class Pinning {
     }
 
     /** Each site logs who is in the attempt, and may demand that enough others hold the same datasets. */
-    private Wire.Open requestTo(Set<SiteId> sites, boolean onAllHolders) {
-        Wire.Open.Builder open = request.toBuilder().setOnAllHolders(onAllHolders);
+    private Wire.Open requestTo(Set<SiteId> sites) {
+        Wire.Open.Builder open = request.toBuilder();
         sites.forEach(site -> open.addSites(site.name()));
         hub.members().stream()
                 .map(Member::site)

@@ -2,6 +2,7 @@ package org.larkspur.coordinator.federation;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.ledger.HistoryLoss;
 
 /**
  * Which sites belong to the consortium, as the ledger has it. A site joins when a leader lists it, and leaves only when an operator
@@ -21,13 +23,20 @@ public final class SiteMembership {
     /** Who removed the site last, and when. */
     private static final String REMOVAL = LeaderHandoff.PREFIX + "removal/";
 
+    /** The {@link HistoryLoss} mark under which it was removed. */
+    private static final String REMOVED_SINCE = LeaderHandoff.PREFIX + "removed-since/";
+
     private final Set<SiteId> announced;
+    private final Map<SiteId, byte[]> removedSince;
+    private final byte[] lastLoss;
     private final Map<SiteId, byte[]> entries;
 
     /** Reads the register once. */
     public SiteMembership(SiteRegister register) {
         announced = bySite(register, LeaderHandoff.ANNOUNCEMENT).keySet();
         entries = bySite(register, ENTRY);
+        removedSince = bySite(register, REMOVED_SINCE);
+        lastLoss = register.withPrefix(HistoryLoss.KEY).getOrDefault(HistoryLoss.KEY, new byte[0]);
     }
 
     /** The members that have said what they hold. Every leader needs them, whatever it lists. */
@@ -35,8 +44,12 @@ public final class SiteMembership {
         return announced.stream().filter(site -> !hasLeft(site)).collect(Collectors.toSet());
     }
 
-    Set<SiteId> removed() {
-        return entries.keySet().stream().filter(this::hasLeft).collect(Collectors.toSet());
+    /** Those that have left since the ledger last lost entries. One that left before may have come back in the lost ones. */
+    public Set<SiteId> removed() {
+        return entries.keySet().stream()
+                .filter(this::hasLeft)
+                .filter(site -> lastLoss.length == 0 || Arrays.equals(lastLoss, removedSince.get(site)))
+                .collect(Collectors.toSet());
     }
 
     /** Whether it is a member, or ever was. */
@@ -57,11 +70,12 @@ public final class SiteMembership {
     }
 
     /** What removes the site once it is committed, in this order. */
-    public static Map<String, byte[]> removal(SiteId site, AnalystId operator, Instant time) {
-        Map<String, byte[]> entries = new LinkedHashMap<>();
-        entries.put(REMOVAL + site, (operator + " " + time).getBytes(StandardCharsets.UTF_8));
-        entries.put(ENTRY + site, new byte[0]);
-        return entries;
+    public Map<String, byte[]> removal(SiteId site, AnalystId operator, Instant time) {
+        Map<String, byte[]> values = new LinkedHashMap<>();
+        values.put(REMOVAL + site, (operator + " " + time).getBytes(StandardCharsets.UTF_8));
+        values.put(REMOVED_SINCE + site, lastLoss);
+        values.put(ENTRY + site, new byte[0]);
+        return values;
     }
 
     private static Map<SiteId, byte[]> bySite(SiteRegister register, String prefix) {

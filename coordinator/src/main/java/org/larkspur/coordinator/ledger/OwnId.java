@@ -41,14 +41,15 @@ final class OwnId {
         Optional<IdChange> last = ofLedger.equals(ofMark) ? Optional.empty() : IdChange.in(folder.database());
         LedgerId own = ofLedger.or(() -> ledgerIsEmpty ? ofMark : last.map(IdChange::to))
                 .orElse(LedgerId.FIRST);
-        if (config.isAlone()) {
-            displacedAnother = ofMark.filter(marked -> !marked.equals(own)
-                            && last.filter(change ->
-                                            List.of(change.from(), change.to()).contains(marked))
-                                    .isEmpty())
-                    .isPresent();
-            requireConsentIfItDisplacesAnother();
-        } else if (!own.equals(ofMark.orElse(LedgerId.FIRST))) {
+        // A crash in the middle of a change leaves the mark with its other id.
+        Optional<LedgerId> displaced = ofMark.filter(marked -> !marked.equals(own)
+                && last.filter(change -> List.of(change.from(), change.to()).contains(marked))
+                        .isEmpty());
+        if (displaced.filter(marked -> config.isAlone() || !marked.retired()).isPresent()) {
+            requireConsentToDisplace();
+        }
+        displacedAnother = config.isAlone() && displaced.isPresent();
+        if (!config.isAlone() && !own.equals(ofMark.orElse(LedgerId.FIRST))) {
             // It says nothing of what was promised under this id.
             mark.discard(mark.revision());
         }
@@ -138,12 +139,15 @@ final class OwnId {
         }
     }
 
-    private void requireConsentIfItDisplacesAnother() throws IOException {
+    private void requireConsentToDisplace() throws IOException {
         Path consent = config.stateDir().resolve(LedgerConfig.ACCEPT_LOSS);
-        if (displacedAnother && !Files.exists(consent)) {
+        if (!Files.exists(consent)) {
             throw new IOException(
-                    "%s holds another ledger than the one that this coordinator last served. Mount the disk with that one, or create the file %s to go on without its jobs"
-                            .formatted(config.stateDir(), consent));
+                    "%s holds another ledger than the one that this coordinator last served. Mount the disk with that one, %sor create the file %s to go on without its jobs"
+                            .formatted(
+                                    config.stateDir(),
+                                    config.isAlone() ? "" : "empty this folder if the other coordinators have it, ",
+                                    consent));
         }
     }
 }

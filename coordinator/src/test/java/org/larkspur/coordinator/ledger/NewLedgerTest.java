@@ -173,6 +173,66 @@ class NewLedgerTest {
         }
     }
 
+    @Test
+    void norDoThreeWhoseMarksAreOfTheLedgerThatReplacedIt() throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Path backup = folder.resolve("backup");
+            cluster.leader().ada().complete(1, 1);
+            Backup.take(cluster.leader().config, backup, false);
+            for (Node node : cluster.nodes) {
+                node.stop();
+                Folders.copy(node.stateDir, folder.resolve("old-" + node.name));
+            }
+            restoreAll(cluster, backup, 0);
+            String job = serving(cluster).ada().complete(2, 1);
+            for (Node node : cluster.nodes) {
+                LostDiskTest.awaitServed(node, job);
+            }
+            for (Node node : cluster.nodes) {
+                node.stop();
+                Folders.copy(node.stateDir, folder.resolve("new-" + node.name));
+                Folders.copy(folder.resolve("old-" + node.name), node.stateDir);
+            }
+
+            for (Node node : cluster.nodes) {
+                assertThatThrownBy(node::start).hasMessageContaining("holds another ledger");
+            }
+
+            Node emptied = cluster.nodes.getFirst();
+            Folders.empty(emptied.stateDir);
+            for (Node node : cluster.others(emptied)) {
+                Folders.copy(folder.resolve("new-" + node.name), node.stateDir);
+            }
+            for (Node node : cluster.nodes) {
+                node.start();
+            }
+            serving(cluster).ada().assertDrawn(job, 2, 1);
+            LostDiskTest.awaitServed(emptied, job);
+        }
+    }
+
+    @Test
+    void aCrashBetweenTheTwoCopiesOfANewIdStopsNoCoordinator() throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Path backup = folder.resolve("backup");
+            Backup.take(cluster.leader().config, backup, false);
+            restoreAll(cluster, backup, 0);
+            serving(cluster).ada().complete(1, 1);
+            LedgerId before = cluster.leader().ledger.replica().id().current();
+            Backup.take(cluster.leader().config, folder.resolve("later"), false);
+            restoreAll(cluster, folder.resolve("later"), 0);
+            String job = serving(cluster).ada().complete(2, 1);
+            Node node = cluster.others(cluster.leader()).getFirst();
+            LostDiskTest.awaitServed(node, job);
+
+            node.stop();
+            before.storeIn(node.markDir);
+            node.start();
+
+            LostDiskTest.awaitServed(node, cluster.leader().ada().complete(3, 1));
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void aLedgerKeepsItsIdIfEitherCopyIsLostOrDamaged(int count) throws Exception {

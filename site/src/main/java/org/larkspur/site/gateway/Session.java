@@ -301,7 +301,7 @@ final class Session {
                                     grant.lease().policy()),
                             script,
                             grant.lease(),
-                            open.getOnAllHolders() ? site.holders().leftOutBy(sites, datasets) : Set.of());
+                            site.holders().leftOutBy(sites, datasets));
                 });
     }
 
