@@ -175,7 +175,7 @@ final class Meeting {
                         PartRule.partOfEachRow(assignment.side().cohort(), policy, snapshot),
                         assignment.calls() ? base().history().batches() : List.of(),
                         newInLinkedRange(),
-                        present())
+                        present(policy))
                 : RowParts.ONE;
     }
 
@@ -192,11 +192,12 @@ final class Meeting {
                 : row -> rewrites.stream().anyMatch(history -> history.hidesChanges(row));
     }
 
-    /** A lender may well have a flag or a segment for the borrowers whom its partner lacks, with a few exceptions. */
-    private List<RowExpr> present() {
+    /** A lender's flags, segments and gaps may well mark the borrowers whom its partner lacks, with a few exceptions. */
+    private List<RowExpr> present(SitePolicy policy) {
+        boolean shares = policy.sharingWith(assignment.peer()).isPresent();
         return ColumnsRead.by(assignment.side().roots()).entrySet().stream()
-                .filter(read ->
-                        snapshot.isLinked(read.getKey()) && !read.getValue().isEmpty())
+                .filter(read -> (shares || snapshot.isLinked(read.getKey()))
+                        && !read.getValue().isEmpty())
                 .sorted(Map.Entry.comparingByKey())
                 .map(read -> RowExpr.source(
                                 read.getKey(),

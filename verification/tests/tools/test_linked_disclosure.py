@@ -1,0 +1,151 @@
+"""What lawful jobs tell of one person of a linked dataset, and the partner's ordinary months. The tests share one cluster, and run in order."""
+
+from contextlib import suppress
+
+import larkspur
+import numpy as np
+import pandas as pd
+import pytest
+from larkspur import errors
+from numpy.testing import assert_allclose
+from sklearn.linear_model import LogisticRegression, Ridge
+
+from ...harness.cluster import running_cluster
+from ..known.marks import known_issue
+from .real_keys import EVERYONE, left_join, write, write_policy
+
+PEOPLE = EVERYONE[:8000]
+KNOWN = PEOPLE[["borrower", "s0"]].assign(s1=PEOPLE.s1.mask(PEOPLE.index % 9 == 0), score=650 + 40 * PEOPLE.s2)[PEOPLE.known]
+BUREAU, NEWCOMERS = KNOWN[KNOWN.index % 20 > 0], KNOWN[KNOWN.index % 20 == 0]
+FOUND = PEOPLE.index.isin(BUREAU.index)
+FLAGGED, IN_SEGMENT = BUREAU.index[[11, 23]]
+RATED_MISS = PEOPLE.index[~FOUND][5]
+
+
+def _loans() -> dict[str, pd.DataFrame]:
+    """`thin` and the channel `new` mark borrowers whom the bureau lacks, and one each whom it knows. One of the former has a rating."""
+    random = np.random.default_rng(5)
+    loans = pd.DataFrame({"key": PEOPLE.index, "borrower": PEOPLE.borrower})
+    loans["amount"] = random.normal(50, 10, len(loans))
+    loans["margin"] = loans.amount / 10 + PEOPLE.s0 + random.normal(size=len(loans))
+    loans["owner"] = (random.random(len(loans)) < 0.04).astype(int)
+    loans["thin"] = (~PEOPLE.known & (random.random(len(loans)) < 0.6)).astype(int)
+    loans["channel"] = np.where(~PEOPLE.known & (random.random(len(loans)) < 0.6), "new", "old")
+    loans["rating"] = np.where(FOUND | (loans.index == RATED_MISS), random.normal(size=len(loans)), np.nan)
+    loans["term"] = random.choice(["long", "short"], len(loans))
+    loans["bad"] = (random.logistic(size=len(loans)) < PEOPLE.s0 / 2 - 1).astype(int)
+    # One person has two loans.
+    loans.loc[BUREAU.index[41], "borrower"] = BUREAU.borrower.iloc[40]
+    loans.loc[FLAGGED, "thin"] = 1
+    loans.loc[IN_SEGMENT, "channel"] = "new"
+    return {"north": loans[:4000], "south": loans[4000:]}
+
+
+LOANS = _loans()
+JOINED = left_join(LOANS, BUREAU)
+
+# It has the lenders' keys, so it needs no link.
+PHONES = JOINED[["key"]].assign(calls=JOINED.s0 + np.random.default_rng(6).normal(size=len(JOINED)))
+
+
+def _squares(column: pd.Series) -> float:
+    return ((column - column.mean()) ** 2).sum()
+
+
+def _refusal(model, label, columns, **options) -> str:
+    try:
+        model.fit("loans", label, columns, **options)
+    except errors.TooFewRows as refusal:
+        return refusal.message
+    return ""
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("linked")
+    for lender, loans in LOANS.items():
+        write(folder / "data" / lender, loans=loans)
+    write(folder / "data" / "credit", bureau=BUREAU, phones=PHONES)
+    policy = write_policy(folder / "policy.json", segments={"loans": {"channel": [], "term": []}}, dealers=["*"])
+    with running_cluster(folder / "run", folder / "data", rtt_ms=0, policy=policy, dealers=1) as cluster:
+        yield cluster
+        assert cluster.failed_audits() == {}
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    return larkspur.connect(cluster.folder)
+
+
+def test_a_flag_of_misses_does_not_give_its_one_hits_value(client):
+    """The misses are filled with the mean, so the covariance would be that person's distance from it."""
+    with pytest.raises(errors.TooFewRows):
+        larkspur.PCA(2, client=client).fit("loans", columns=["thin", "bureau.s0"])
+
+
+def test_nor_does_a_segment_of_misses(client):
+    model = larkspur.PCA(2, standardize=False, client=client)
+    with pytest.raises(errors.TooFewRows):
+        model.fit("loans", columns=["amount", "bureau.score"], where='channel == "new"')
+
+
+def test_nor_do_the_misses_give_the_one_value_that_a_lender_has_for_them(client):
+    with pytest.raises(errors.TooFewRows):
+        larkspur.PCA(2, client=client).fit("loans", columns=["rating", "bureau.found"])
+
+
+def test_a_rare_flag_may_have_few_misses(client):
+    assert 0 < (LOANS["north"].owner & ~FOUND[:4000]).sum() < 50
+    model = larkspur.Ridge(client=client).fit("loans", "margin", ["owner", "bureau.s0"])
+    columns = JOINED[["owner", "s0"]].fillna(JOINED.s0.mean())
+    assert_allclose(model.coef_, Ridge().fit(columns, JOINED.margin).coef_, rtol=1e-9)
+
+
+@known_issue("J1: a cell counts the filled rows of a dataset that is not linked", symptom="her value follows")
+def test_a_flag_of_a_partners_gaps_does_not_give_its_one_value(client):
+    with suppress(errors.TooFewRows):
+        components = larkspur.PCA(2, client=client).fit("loans", columns=["thin", "phones.calls"])
+        distance = (2 * components.explained_variance_ratio_[0] - 1) * np.sqrt(_squares(PHONES.calls) * _squares(JOINED.thin))
+        assert distance != pytest.approx(abs(PHONES.calls[FLAGGED] - PHONES.calls.mean())), "her value follows"
+
+
+@known_issue("J2: a joined logit's label is not certified against the partner's columns", symptom="her value follows")
+def test_a_label_of_misses_does_not_give_its_one_hits_value(client):
+    with suppress(errors.TooFewRows):
+        model = larkspur.LogisticRegression(penalty=None, tolerance=1e-5, client=client)
+        slopes = model.fit("loans", "thin", ["amount", "bureau.s0"]).coef_.ravel()
+        distances = (JOINED.s0 - JOINED.s0.mean()).fillna(0)
+        estimate = JOINED.thin.var() * distances @ (slopes[0] * JOINED.amount + slopes[1] * distances)
+        assert estimate != pytest.approx(distances[FLAGGED], abs=0.05), "her value follows"
+
+
+@known_issue("J6: a lender's least_lenders does not bind its range", symptom="one lender's mean was released")
+def test_no_job_has_one_lenders_range_alone(client):
+    with suppress(errors.PolicyDenied):
+        mean = client.only("north", "credit").means("bureau", "s0").s0.item()
+        assert mean != pytest.approx(JOINED.s0[:4000].mean()), "one lender's mean was released"
+
+
+@known_issue("J3: a joined logit's floor cannot certify a cohort of thousands", symptom="cannot be shown to rest on enough rows")
+def test_a_joined_logit_runs_on_half_of_the_rows(client):
+    model = larkspur.LogisticRegression(penalty=None, client=client)
+    refusal = _refusal(model, "bad", ["amount", "bureau.s0"], where='term == "long"')
+    assert not refusal, refusal
+
+    cohort = JOINED.fillna({"s0": JOINED.s0.mean()})[JOINED.term == "long"]
+    exact = LogisticRegression(C=1e300, solver="newton-cholesky", tol=1e-14).fit(cohort[["amount", "s0"]], cohort.bad)
+    assert_allclose(model.coef_, exact.coef_, rtol=1e-9, atol=1e-10)
+
+
+@known_issue("J4: a range's changed values need new rows", symptom="has only 0 new rows")
+def test_a_partner_may_refresh_its_values(cluster, tmp_path):
+    refreshed = BUREAU.assign(s0=BUREAU.s0 + np.random.default_rng(7).normal(0, 0.1, len(BUREAU)))
+    published = cluster.command("publish", "credit", write(tmp_path / "next", bureau=refreshed), check=False)
+    assert published.returncode == 0, published.stderr
+
+
+@known_issue("J5: a column's gaps are judged among a range's new hits", symptom="too few rows to learn a fill from")
+def test_a_column_with_gaps_of_its_own_outlasts_a_partners_append(cluster, client, tmp_path):
+    cluster.command("publish", "--append", "credit", write(tmp_path / "more", bureau=NEWCOMERS))
+    refusal = _refusal(larkspur.Ridge(client=client), "margin", ["amount", "bureau.s1"])
+    assert not refusal, refusal
