@@ -10,7 +10,7 @@ from larkspur import errors
 from numpy.testing import assert_allclose
 from sklearn.linear_model import LogisticRegression, Ridge
 
-from ...harness.cluster import running_cluster
+from ...harness.cluster import eventually, running_cluster
 from ..known.marks import known_issue
 from .real_keys import EVERYONE, left_join, write, write_policy
 
@@ -32,10 +32,8 @@ def _loans() -> dict[str, pd.DataFrame]:
     loans["thin"] = (~PEOPLE.known & (random.random(len(loans)) < 0.6)).astype(int)
     loans["channel"] = np.where(~PEOPLE.known & (random.random(len(loans)) < 0.6), "new", "old")
     loans["rating"] = np.where(FOUND | (loans.index == RATED_MISS), random.normal(size=len(loans)), np.nan)
-    loans["term"] = random.choice(["long", "short"], len(loans))
+    loans["term"] = random.choice(["long", "short"], len(loans), p=[0.2, 0.8])
     loans["bad"] = (random.logistic(size=len(loans)) < PEOPLE.s0 / 2 - 1).astype(int)
-    # One person has two loans.
-    loans.loc[BUREAU.index[41], "borrower"] = BUREAU.borrower.iloc[40]
     loans.loc[FLAGGED, "thin"] = 1
     loans.loc[IN_SEGMENT, "channel"] = "new"
     return {"north": loans[:4000], "south": loans[4000:]}
@@ -50,6 +48,11 @@ PHONES = JOINED[["key"]].assign(calls=JOINED.s0 + np.random.default_rng(6).norma
 
 def _squares(column: pd.Series) -> float:
     return ((column - column.mean()) ** 2).sum()
+
+
+def _has_souths_loans(client) -> bool:
+    loans = client.datasets().get("loans")
+    return loans is not None and loans.rows > len(LOANS["north"])
 
 
 def _refusal(model, label, columns, **options) -> str:
@@ -109,25 +112,21 @@ def test_a_flag_of_a_partners_gaps_does_not_give_its_one_value(client):
         assert distance != pytest.approx(abs(PHONES.calls[FLAGGED] - PHONES.calls.mean())), "her value follows"
 
 
-@known_issue("J2: a joined logit's label is not certified against the partner's columns", symptom="her value follows")
 def test_a_label_of_misses_does_not_give_its_one_hits_value(client):
-    with suppress(errors.TooFewRows):
-        model = larkspur.LogisticRegression(penalty=None, tolerance=1e-5, client=client)
-        slopes = model.fit("loans", "thin", ["amount", "bureau.s0"]).coef_.ravel()
-        distances = (JOINED.s0 - JOINED.s0.mean()).fillna(0)
-        estimate = JOINED.thin.var() * distances @ (slopes[0] * JOINED.amount + slopes[1] * distances)
-        assert estimate != pytest.approx(distances[FLAGGED], abs=0.05), "her value follows"
+    model = larkspur.LogisticRegression(penalty=None, tolerance=1e-5, client=client)
+    with pytest.raises(errors.TooFewRows):
+        model.fit("loans", "thin", ["amount", "bureau.s0"])
 
 
-@known_issue("J6: a lender's least_lenders does not bind its range", symptom="one lender's mean was released")
+@known_issue("J2: a lender's least_lenders does not bind its range", symptom="one lender's mean was released")
 def test_no_job_has_one_lenders_range_alone(client):
     with suppress(errors.PolicyDenied):
         mean = client.only("north", "credit").means("bureau", "s0").s0.item()
         assert mean != pytest.approx(JOINED.s0[:4000].mean()), "one lender's mean was released"
 
 
-@known_issue("J3: a joined logit's floor cannot certify a cohort of thousands", symptom="cannot be shown to rest on enough rows")
-def test_a_joined_logit_runs_on_half_of_the_rows(client):
+@known_issue("J3: a joined logit cannot be certified on a cohort of hundreds", symptom="nearly all the variation")
+def test_a_joined_logit_runs_on_a_fifth_of_the_rows(client):
     model = larkspur.LogisticRegression(penalty=None, client=client)
     refusal = _refusal(model, "bad", ["amount", "bureau.s0"], where='term == "long"')
     assert not refusal, refusal
@@ -149,3 +148,24 @@ def test_a_column_with_gaps_of_its_own_outlasts_a_partners_append(cluster, clien
     cluster.command("publish", "--append", "credit", write(tmp_path / "more", bureau=NEWCOMERS))
     refusal = _refusal(larkspur.Ridge(client=client), "margin", ["amount", "bureau.s1"])
     assert not refusal, refusal
+
+
+def test_a_lender_that_withdraws_its_dataset_too_is_in_no_job(cluster, client):
+    write_policy(cluster.folder / "nodes" / "south" / "policy.json", shares_borrowers_with={}, datasets=[])
+    eventually(lambda: not _has_souths_loans(client), 60, "the withdrawal")
+
+    with pytest.raises(errors.KeyMismatch, match="does not share its borrowers"):
+        client.count("bureau")
+    assert client.without("south").count("bureau") == len(LOANS["north"])
+
+
+def test_a_withdrawal_outlasts_the_lender_and_the_leader(cluster, client):
+    write_policy(cluster.folder / "nodes" / "north" / "policy.json", shares_borrowers_with={})
+    eventually(lambda: "bureau" not in client.without("south").datasets(), 60, "the withdrawal")
+    cluster.kill("north")
+    cluster.kill("coordinator-1")
+    cluster.command("start", "coordinator-1")
+    eventually(lambda: "phones" in client.datasets(), 120, "the partner")
+
+    with pytest.raises(errors.KeyMismatch, match="does not share its borrowers"):
+        client.without("south").count("bureau")

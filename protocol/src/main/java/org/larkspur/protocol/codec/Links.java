@@ -23,7 +23,7 @@ import org.larkspur.protocol.Wire;
 final class Links {
     private Links() {}
 
-    /** One for each lender that holds a dataset which some partner's follows. */
+    /** One for each lender that holds a dataset which some partner's follows, or that has a range there. */
     static List<LinkState> statesAmong(Collection<Announcement> announcements) {
         if (announcements.stream().allMatch(told -> told.links().follows().isEmpty())) {
             return List.of();
@@ -33,7 +33,11 @@ final class Links {
         List<LinkState> states = new ArrayList<>();
         sites.forEach((partner, hosting) -> new TreeMap<>(hosting.links().follows())
                 .forEach((dataset, followed) -> sites.forEach((lender, lending) -> {
-                    if (!lender.equals(partner) && lending.holding(followed).isPresent()) {
+                    boolean hasRange = hosting.holding(dataset)
+                            .flatMap(holding -> holding.linkOf(lender))
+                            .isPresent();
+                    if (!lender.equals(partner)
+                            && (hasRange || lending.holding(followed).isPresent())) {
                         states.add(new LinkState(dataset, partner, lender, stageOf(dataset, partner, lender, sites)));
                     }
                 })));
