@@ -55,6 +55,14 @@ def _has_souths_loans(client) -> bool:
     return loans is not None and loans.rows > len(LOANS["north"])
 
 
+def _is_withheld(client) -> bool:
+    try:
+        client.count("bureau")
+    except errors.KeyMismatch as refusal:
+        return "does not share its borrowers" in refusal.message
+    return False
+
+
 def _refusal(model, label, columns, **options) -> str:
     try:
         model.fit("loans", label, columns, **options)
@@ -154,18 +162,16 @@ def test_a_lender_that_withdraws_its_dataset_too_is_in_no_job(cluster, client):
     write_policy(cluster.folder / "nodes" / "south" / "policy.json", shares_borrowers_with={}, datasets=[])
     eventually(lambda: not _has_souths_loans(client), 60, "the withdrawal")
 
-    with pytest.raises(errors.KeyMismatch, match="does not share its borrowers"):
-        client.count("bureau")
+    assert _is_withheld(client)
     assert client.without("south").count("bureau") == len(LOANS["north"])
 
 
 def test_a_withdrawal_outlasts_the_lender_and_the_leader(cluster, client):
     write_policy(cluster.folder / "nodes" / "north" / "policy.json", shares_borrowers_with={})
-    eventually(lambda: "bureau" not in client.without("south").datasets(), 60, "the withdrawal")
+    eventually(lambda: _is_withheld(client.without("south")), 60, "the withdrawal")
     cluster.kill("north")
     cluster.kill("coordinator-1")
     cluster.command("start", "coordinator-1")
     eventually(lambda: "phones" in client.datasets(), 120, "the partner")
 
-    with pytest.raises(errors.KeyMismatch, match="does not share its borrowers"):
-        client.without("south").count("bureau")
+    assert _is_withheld(client.without("south"))
