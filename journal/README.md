@@ -1021,3 +1021,4 @@ One entry for each bug, under its id.
 - [5600](5600-what-filled-the-sites-heaps.md) What filled the sites' heaps, and how the policy is charged
 - [5601](5601-pairs-are-counted-from-bitmaps.md) Pairs of sets are counted from bitmaps, once for each version
 - [5602](5602-what-the-benchmarks-analysts-leave-out.md) What the benchmark's analysts leave out under approvals
+- [5320](5320-a-second-reading-of-holders-ids-and-pairs.md) A second reading of the holders' lists, the ledger's id, and the part rule's shortcuts
