@@ -1022,3 +1022,5 @@ One entry for each bug, under its id.
 - [5601](5601-pairs-are-counted-from-bitmaps.md) Pairs of sets are counted from bitmaps, once for each version
 - [5602](5602-what-the-benchmarks-analysts-leave-out.md) What the benchmark's analysts leave out under approvals
 - [5720](5720-a-check-of-linking-and-the-joined-logit.md) A check of linking and the joined logit, by someone who wrote neither
+- [5520](5520-a-second-reading-of-the-accuracy-changes.md) A second reading of the changes to the accuracy check
+- [5320](5320-a-second-reading-of-holders-ids-and-pairs.md) A second reading of the holders' lists, the ledger's id, and the part rule's shortcuts
