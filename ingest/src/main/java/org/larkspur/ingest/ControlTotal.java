@@ -78,7 +78,7 @@ public record ControlTotal(long rows, long headers, String origin) {
             throw new ImportException(
                     String.format(
                             Locale.ROOT,
-                            "it has %,d rows, but %s says %,d. %s",
+                            "it has %,d rows, but %s says %,d. %s. Or the number may be another export's",
                             read,
                             origin,
                             rows,

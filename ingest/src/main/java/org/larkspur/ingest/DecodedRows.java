@@ -23,7 +23,6 @@ final class DecodedRows implements RowSource {
     private final Map<String, Set<String>> rareValues;
     private final Set<String> notAmounts;
     private final boolean hasKinds;
-    private final Set<String> earlierColumns;
     private final List<ControlTotal> totals;
 
     /** By column, the spellings of the rare values that no cell has had yet. Decoders on any thread strike them off. */
@@ -41,7 +40,6 @@ final class DecodedRows implements RowSource {
         this.skip = Stream.concat(agreed.skip().stream(), Stream.of(borrower).filter(name -> !name.isEmpty()))
                 .toList();
         this.notAmounts = agreed.notAmountsAmong(schema.names());
-        this.earlierColumns = Set.copyOf(agreed.usualOrder());
         this.rareAsListed = agreed.rare();
         this.hasKinds = !agreed.columns().isEmpty();
         this.rareValues = ColumnNames.byColumn(
@@ -81,12 +79,12 @@ final class DecodedRows implements RowSource {
     }
 
     @Override
-    public void requireKinds() throws IOException {
+    public void requireKinds(Set<String> knownNumbers) throws IOException {
         if (!hasKinds) {
             PossibleDates.requireNone(
                     reader,
                     schema.names().stream()
-                            .filter(name -> !earlierColumns.contains(name))
+                            .filter(name -> !knownNumbers.contains(name))
                             .toList());
         }
     }

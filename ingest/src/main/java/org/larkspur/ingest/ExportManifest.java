@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -32,6 +33,10 @@ record ExportManifest(List<Entry> entries, Optional<Long> rows, boolean known) {
 
     private static final List<String> TOTALS = List.of("/meta/record_count", "/record_count", "/row_count", "/rows");
 
+    /** Counts and checksums, before or after the name in a line of a list. */
+    private static final Pattern FIGURES =
+            Pattern.compile("^(?:\\p{XDigit}++[\\s,;*]++)++|(?:[\\s,;]++\\p{XDigit}++)++$");
+
     /** @param path relative, or a whole URL */
     record Entry(String path, Optional<Long> bytes, Optional<Long> rows) {
         Entry(String path) {
@@ -47,7 +52,10 @@ record ExportManifest(List<Entry> entries, Optional<Long> rows, boolean known) {
             String text = reader.readAllAsString().strip();
             return text.startsWith("{") || text.startsWith("[")
                     ? ofJson(new ObjectMapper().readTree(text))
-                    : ofNames(text.lines().map(String::strip), Optional.empty());
+                    : ofNames(
+                            text.lines()
+                                    .map(line -> FIGURES.matcher(line.strip()).replaceAll("")),
+                            Optional.empty());
         } catch (JsonProcessingException | CharacterCodingException _) {
             throw damaged();
         }

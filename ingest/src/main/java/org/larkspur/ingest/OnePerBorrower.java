@@ -45,8 +45,8 @@ final class OnePerBorrower implements RowSource {
     }
 
     @Override
-    public void requireKinds() throws IOException {
-        rows.requireKinds();
+    public void requireKinds(Set<String> knownNumbers) throws IOException {
+        rows.requireKinds(knownNumbers);
     }
 
     @Override

@@ -48,8 +48,11 @@ public interface RowSource {
         return Map.of();
     }
 
-    /** @throws ImportException if it has {@link PossibleDates} whose kind neither a schema nor an earlier version has settled */
-    default void requireKinds() throws IOException {}
+    /**
+     * @param knownNumbers the columns in which an earlier version has numbers
+     * @throws ImportException if any other has {@link PossibleDates}, and no schema gives its kind
+     */
+    default void requireKinds(Set<String> knownNumbers) throws IOException {}
 
     void sendTo(Sink sink) throws IOException;
 

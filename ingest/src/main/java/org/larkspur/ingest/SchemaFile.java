@@ -117,7 +117,7 @@ public record SchemaFile(
 
     /** What a folder says of a dataset, with the fallback's in place of any file that it lacks. */
     public static SchemaFile in(Path folder, String dataset, SchemaFile fallback) throws IOException {
-        SchemaFile shared = read(folder.resolve(dataset + SHARED), fallback);
+        SchemaFile shared = read(folder.resolve(dataset + SHARED), fallback).after(fallback);
         Format earlier = (shared.format.equals(Format.NONE) ? fallback : shared).format.withoutRows();
         return shared.withRare(parse(
                         folder.resolve(dataset + RARE),
@@ -125,6 +125,13 @@ public record SchemaFile(
                         shared.rare.isEmpty() ? fallback.rareUnder(shared) : shared.rare))
                 .withFormat(parse(folder.resolve(dataset + Format.SUFFIX), new TypeReference<Format>() {}, earlier)
                         .after(earlier));
+    }
+
+    /** One that lists no columns, and leaves out the same ones, keeps their order. Another {@code skip} must be held against the file. */
+    private SchemaFile after(SchemaFile earlier) {
+        return usualOrder.isEmpty() && skip.equals(earlier.skip) && borrower.equals(earlier.borrower)
+                ? keepingOrder(earlier.usualOrder)
+                : this;
     }
 
     /** Without those of the columns that a later schema has given up. */

@@ -138,13 +138,20 @@ public final class SourceFiles {
         return new DecodedRows(FormatReader.open(source, format, agreed.expectedNames()), agreed, totals);
     }
 
+    /** For rows that count only if they are a known table's to the bit. No total is held against them, and none is asked for. */
+    public static RowSource openToRebuild(Path source, SchemaFile agreed) throws IOException {
+        // The readers ask only whether there is a number.
+        Format counted = agreed.format().withRows(0L);
+        return new DecodedRows(FormatReader.open(source, counted, agreed.expectedNames()), agreed, List.of());
+    }
+
     /**
-     * The same, for a dataset that is to be linked.
+     * A source that was opened here, for a dataset that is to be linked.
      *
      * @throws ImportException with the line, if a borrower has a second row
      */
-    public static RowSource onePerBorrower(Path source, SchemaFile agreed, Path scratch) throws IOException {
-        return ((DecodedRows) open(source, agreed)).onePerBorrower(scratch);
+    public static RowSource onePerBorrower(RowSource opened, Path scratch) throws IOException {
+        return ((DecodedRows) opened).onePerBorrower(scratch);
     }
 
     /** Starts to load what will read this source, if that takes long. */

@@ -95,7 +95,10 @@ public final class StrayFiles {
             throws IOException {
         for (String stray : unread(folder, datasets)) {
             String name = stray.toLowerCase(Locale.ROOT);
-            if ((isNamedAfter(name, datasets) && SETTINGS.stream().anyMatch(name::endsWith))
+            // Some editors add .txt to whatever they save.
+            String bare = stray.replaceFirst("(?i)\\.txt$", "");
+            String meant = Files.exists(folder.resolve(bare)) ? name : bare.toLowerCase(Locale.ROOT);
+            if ((isNamedAfter(name, datasets) && SETTINGS.stream().anyMatch(meant::endsWith))
                     || (!allHaveOne
                             && (name.contains("schema") || name.endsWith(".json"))
                             && skipsColumns(folder.resolve(stray)))) {

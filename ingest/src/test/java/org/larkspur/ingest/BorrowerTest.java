@@ -111,7 +111,8 @@ class BorrowerTest {
 
     private RowSource onePerBorrower(Path file) throws IOException {
         return SourceFiles.onePerBorrower(
-                file, SchemaFile.in(withSchema(folder), "loans", SchemaFile.NONE), folder.resolve("runs"));
+                SourceFiles.open(file, SchemaFile.in(withSchema(folder), "loans", SchemaFile.NONE)),
+                folder.resolve("runs"));
     }
 
     private static Path withSchema(Path folder) throws IOException {

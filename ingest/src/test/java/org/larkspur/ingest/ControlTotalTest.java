@@ -97,6 +97,14 @@ class ControlTotalTest {
         assertThatThrownBy(() -> Export.in(root)).hasMessageContaining("loans.rows must hold the number");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"loans.rows.txt", "loans.format.json.txt", "loans.ROWS", "loans.csv.rows"})
+    void aFileThatIsNearlyNamedSoIsNotPassedOver(String name) throws IOException {
+        write(root.resolve("loans.csv"), "key,x\n1,7\n2,8\n");
+        write(root.resolve(name), name.contains("json") ? "{\"rows\": 3}" : "3");
+        assertThatThrownBy(() -> Export.in(root)).hasMessageContaining(name + ": it would be passed over");
+    }
+
     @Test
     void everyNumberThatIsStatedMustHold() throws IOException {
         write(root.resolve("loans.csv"), "key,x\n1,7\n2,8\n");

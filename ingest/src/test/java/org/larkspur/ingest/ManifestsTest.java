@@ -109,6 +109,17 @@ class ManifestsTest {
         assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining(name + ": it is damaged");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"%s 10", "%s,10,56", "  11 %s", "9e107d9d372bb6826bd81d3542a419d6 *./%s"})
+    void aListMayHaveCountsOrChecksumsBesideItsNames(String line) throws IOException {
+        write(
+                folder.resolve("loans/MANIFEST"),
+                PARTS.stream().map(line::formatted).collect(Collectors.joining("\n")));
+        assertThat(Export.in(folder).rows()).hasSize(30);
+        Files.delete(folder.resolve("loans/y=1/part-1.csv"));
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("part-1.csv, which is absent");
+    }
+
     @Test
     void oneThatNamesNoPartSaysNothing() throws IOException {
         write(folder.resolve("loans/manifest.json"), "{\"made\": \"2026-10-01\", \"from\": \"tape.csv\"}");

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,10 +48,9 @@ class PossibleDatesTest {
             })
     void withoutASchemaItsKindIsAskedForOnce(String cells) throws Exception {
         Path file = book(cells);
-        assertThatThrownBy(() -> SourceFiles.open(file, SchemaFile.NONE).requireKinds())
+        assertThatThrownBy(() -> SourceFiles.open(file, SchemaFile.NONE).requireKinds(Set.of()))
                 .hasMessageContaining("column 'x' needs a stated kind");
-        assertThatCode(() -> SourceFiles.open(file, SchemaFile.NONE.keepingOrder(List.of("x", "term")))
-                        .requireKinds())
+        assertThatCode(() -> SourceFiles.open(file, SchemaFile.NONE).requireKinds(Set.of("x")))
                 .doesNotThrowAnyException();
     }
 
@@ -68,7 +68,7 @@ class PossibleDatesTest {
         assertThat(PossibleDates.leaveOpen(
                         file, SchemaDraft.of(List.of(file), 50).get(file)))
                 .isEmpty();
-        assertThatCode(() -> SourceFiles.open(file, SchemaFile.NONE).requireKinds())
+        assertThatCode(() -> SourceFiles.open(file, SchemaFile.NONE).requireKinds(Set.of()))
                 .doesNotThrowAnyException();
     }
 

@@ -5,10 +5,12 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
@@ -26,8 +28,11 @@ public final class ImportProcess {
 
     private ImportProcess() {}
 
-    /** @param isLinked whether each row must be another borrower's */
-    record Task(Path source, Path schema, TableDraft draft, boolean isLinked) {}
+    /**
+     * @param isLinked whether each row must be another borrower's
+     * @param knownNumbers if present, numbers that could be dates need a stated kind, except in these columns
+     */
+    record Task(Path source, Path schema, TableDraft draft, boolean isLinked, Optional<Set<String>> knownNumbers) {}
 
     record Written(
             TableId table,
@@ -36,14 +41,19 @@ public final class ImportProcess {
             Map<String, Set<String>> absentRareValues) {}
 
     /**
-     * @param needsKinds whether numbers that could be dates are refused, unless their kind is stated
+     * @param rebuilds whether the rows are only to stand in for lost ones, so that no control total counts
      * @return each task's table, in order
      */
-    static List<Written> run(List<Task> tasks, Path scratch, StoreSettings site, boolean needsKinds)
-            throws IOException {
+    static List<Written> run(List<Task> tasks, Path scratch, StoreSettings site, boolean rebuilds) throws IOException {
         List<String> arguments = new ArrayList<>(
-                List.of(site.keyDigestSecret().file().toString(), site.currency(), Boolean.toString(needsKinds)));
+                List.of(site.keyDigestSecret().file().toString(), site.currency(), Boolean.toString(rebuilds)));
         for (Task task : tasks) {
+            if (task.knownNumbers().isPresent()) {
+                new ObjectMapper()
+                        .writeValue(
+                                task.draft().knownNumbers().toFile(),
+                                task.knownNumbers().get());
+            }
             arguments.addAll(List.of(
                     task.source().toString(),
                     task.schema().toString(),
@@ -75,7 +85,7 @@ public final class ImportProcess {
         throw new IOException(task.source() + ": the reader was killed, or crashed on this file");
     }
 
-    /** Takes the key secret's file, the site's currency and whether it needs kinds, and then the parts of each {@link Task}. */
+    /** Takes the key secret's file, the site's currency and whether it rebuilds, and then the parts of each {@link Task}. */
     public static void main(String[] arguments) {
         ChildJvm.dieWithTheSite();
         SourceFiles.expect(Path.of(arguments[3]));
@@ -86,11 +96,15 @@ public final class ImportProcess {
             for (int i = 3; i < arguments.length; i += 4) {
                 SchemaFile schema = SchemaFile.read(Path.of(arguments[i + 1]), SchemaFile.NONE);
                 TableDraft draft = new TableDraft(Path.of(arguments[i + 2]));
-                RowSource source = Boolean.parseBoolean(arguments[i + 3])
-                        ? SourceFiles.onePerBorrower(Path.of(arguments[i]), schema, draft.scratch())
+                RowSource opened = Boolean.parseBoolean(arguments[2])
+                        ? SourceFiles.openToRebuild(Path.of(arguments[i]), schema)
                         : SourceFiles.open(Path.of(arguments[i]), schema);
-                if (Boolean.parseBoolean(arguments[2])) {
-                    source.requireKinds();
+                RowSource source = Boolean.parseBoolean(arguments[i + 3])
+                        ? SourceFiles.onePerBorrower(opened, draft.scratch())
+                        : opened;
+                if (Files.exists(draft.knownNumbers())) {
+                    source.requireKinds(
+                            Set.of(json.readValue(draft.knownNumbers().toFile(), String[].class)));
                 }
                 TableId table = TableWriter.write(source, draft, keySecret);
                 reports.println(WRITTEN

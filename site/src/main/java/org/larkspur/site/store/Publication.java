@@ -72,6 +72,10 @@ public record Publication(DataVersion version, List<Part> parts) {
             return new Part(dataset, table, schema, currencies, alias, rows.text(), people);
         }
 
+        Part withUnits(Map<String, String> units) {
+            return new Part(dataset, table, schema, units, alias, history, people);
+        }
+
         Part with(People counted) {
             return new Part(dataset, table, schema, currencies, alias, history, counted);
         }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.store.Publication.Part;
 
@@ -19,15 +20,20 @@ record Publisher(StoreSettings settings, TableDirectory directory, VersionArchiv
         void check(List<DatasetChange> changes) throws IOException;
     }
 
-    /** Datasets that were not delivered carry over. */
-    Ready prepare(Versions versions, List<Part> delivered, LossCheck drops) throws IOException {
+    /**
+     * Datasets that were not delivered carry over.
+     *
+     * @param missed the version that the site has published and lacks, if any
+     */
+    Ready prepare(Versions versions, List<Part> delivered, Optional<DataVersion> missed, LossCheck drops)
+            throws IOException {
         Optional<Publication> last = versions.publications().stream().reduce((_, newer) -> newer);
         Map<DatasetName, Part> parts = new HashMap<>();
         last.ifPresent(publication -> publication.parts().forEach(part -> parts.put(part.dataset(), part)));
         List<Part> known = new ArrayList<>(versions.parts());
         known.addAll(archive.history());
         delivered.forEach(part -> parts.put(part.dataset(), part.namedAsIn(known)));
-        Publication next = Publication.of(parts.values(), settings.siteSecret());
+        Publication next = new UnitsRule(settings, directory).versionOf(parts.values(), missed);
         if (last.isPresent()) {
             new VersionRule(archive, directory, restorer, settings).check(last.get(), next);
         }

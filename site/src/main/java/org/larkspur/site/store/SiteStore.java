@@ -296,8 +296,8 @@ public final class SiteStore implements AutoCloseable {
             new TotalsRule(settings, Map.of()).requireStated(sources);
             Map<DatasetName, Long> read = new HashMap<>();
             Delivery delivery = _ -> {
-                List<Part> parts =
-                        stamps.requireUnchanged(append ? importer.first(folder) : importer.next(folder, drops));
+                List<Part> parts = stamps.requireUnchanged(
+                        append ? importer.first(folder, Set.of()) : importer.next(folder, drops));
                 parts.forEach(part ->
                         read.put(part.dataset(), directory.table(part.table()).rows()));
                 return append ? appender.append(sources, parts, served) : parts;
@@ -397,10 +397,10 @@ public final class SiteStore implements AutoCloseable {
 
     private List<Part> importFirst(Path folder) throws IOException {
         Map<DatasetName, Path> sources = SourceFiles.in(folder);
-        TotalsRule rule =
-                new TotalsRule(settings, missed.get().map(NumberedVersion::rows).orElse(Map.of()));
+        Map<String, Long> lost = missed.get().map(NumberedVersion::rows).orElse(Map.of());
+        TotalsRule rule = new TotalsRule(settings, lost);
         rule.requireStated(sources);
-        List<Part> parts = importer.first(folder);
+        List<Part> parts = importer.first(folder, lost.keySet());
         rule.requireRemembered(sources, parts, directory);
         return parts;
     }
@@ -419,7 +419,11 @@ public final class SiteStore implements AutoCloseable {
             }
             List<Publication> served = versions.publications();
             Publisher.Ready ready = new Publisher(settings, directory, archive, restorer)
-                    .prepare(versions, linking.completed(delivery.to(this)), drops);
+                    .prepare(
+                            versions,
+                            linking.completed(delivery.to(this)),
+                            missed.get().map(NumberedVersion::version),
+                            drops);
             Publication next = ready.publication();
             if (!served.isEmpty()) {
                 catchUp();

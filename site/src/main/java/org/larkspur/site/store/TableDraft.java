@@ -19,6 +19,11 @@ record TableDraft(Path stem) {
         return stem.resolve("list");
     }
 
+    /** See {@link ImportProcess.Task#knownNumbers}. They may be too many for a command line. */
+    Path knownNumbers() {
+        return stem.resolve("known-numbers.json");
+    }
+
     Path scratch() {
         return stem.resolve("runs");
     }

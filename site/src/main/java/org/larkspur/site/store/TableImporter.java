@@ -33,15 +33,19 @@ final class TableImporter {
         return new UnitsRule(settings, directory);
     }
 
-    /** A dataset with a duplicate key is taken in, so that the site can start. An append checks the keys itself. */
-    List<Part> first(Path folder) throws IOException {
-        return read(originsIn(folder), false);
+    /**
+     * A dataset with a duplicate key is taken in, so that the site can start. An append checks the keys itself.
+     *
+     * @param lost the datasets that the site served before it lost its store. Their kinds are not asked for again
+     */
+    List<Part> first(Path folder, Set<String> lost) throws IOException {
+        return read(originsIn(folder), false, lost);
     }
 
     /** A publication that may drop rows may be an erasure, so it keeps only the rare values that its own rows have. */
     List<Part> next(Path folder, DroppedRows drops) throws IOException {
         List<Origin> origins = originsIn(folder);
-        List<Part> parts = read(origins, drops == DroppedRows.ALLOW);
+        List<Part> parts = read(origins, drops == DroppedRows.ALLOW, Set.of());
         for (int i = 0; i < parts.size(); i++) {
             if (hasDuplicateKey(parts.get(i))) {
                 throw duplicateKey().in(origins.get(i).source());
@@ -79,7 +83,8 @@ final class TableImporter {
         if (file.isPresent()) {
             SchemaFile recorded = SchemaFile.read(archive.schema(part.schema()), SchemaFile.NONE);
             Origin origin = originOf(part.dataset(), file.get(), recorded);
-            TableId table = draft(List.of(origin), false).getFirst().table();
+            TableId table =
+                    draft(List.of(taskOf(origin, false)), true).getFirst().table();
             if (table.equals(part.table())) {
                 install(origin.draft(), table, SegmentList.EMPTY);
             } else {
@@ -115,9 +120,16 @@ final class TableImporter {
                         BorrowerColumns.without(tableOf(served.get()).schema()).names());
     }
 
-    private List<Part> read(List<Origin> origins, boolean forgetsAbsent) throws IOException {
+    private List<Part> read(List<Origin> origins, boolean forgetsAbsent, Set<String> lost) throws IOException {
         units().requireStated();
-        List<ImportProcess.Written> tables = draft(origins, !settings.trial());
+        List<ImportProcess.Written> tables = draft(
+                origins.stream()
+                        .map(origin -> taskOf(
+                                origin,
+                                !settings.trial()
+                                        && !lost.contains(origin.dataset().name())))
+                        .toList(),
+                false);
         List<Part> parts = new ArrayList<>();
         for (int i = 0; i < tables.size(); i++) {
             Origin origin = origins.get(i);
@@ -135,13 +147,20 @@ final class TableImporter {
         return parts;
     }
 
-    private List<ImportProcess.Written> draft(List<Origin> origins, boolean needsKinds) throws IOException {
-        List<ImportProcess.Task> tasks = new ArrayList<>();
-        for (Origin origin : origins) {
-            tasks.add(new ImportProcess.Task(
-                    origin.source(), archive.schema(origin.schema()), origin.draft(), isLinked(origin.dataset())));
-        }
-        return ImportProcess.run(tasks, directory.draftFolder(), settings, needsKinds);
+    private List<ImportProcess.Written> draft(List<ImportProcess.Task> tasks, boolean rebuilds) throws IOException {
+        return ImportProcess.run(tasks, directory.draftFolder(), settings, rebuilds);
+    }
+
+    private ImportProcess.Task taskOf(Origin origin, boolean needsKinds) {
+        return new ImportProcess.Task(
+                origin.source(),
+                archive.schema(origin.schema()),
+                origin.draft(),
+                isLinked(origin.dataset()),
+                needsKinds
+                        ? Optional.of(
+                                served(origin.dataset()).map(units()::numbersIn).orElse(Set.of()))
+                        : Optional.empty());
     }
 
     /** A dataset that has been linked stays so, since its own rows could be subtracted from the linked ones. */

@@ -1,12 +1,19 @@
 package org.larkspur.site.store;
 
+import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.ingest.CurrencyNames;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.site.store.Publication.Part;
@@ -25,6 +32,39 @@ record UnitsRule(StoreSettings settings, TableDirectory directory) {
         return part.currencies().containsKey(Currencies.OTHER_COLUMNS)
                 ? part.currencies()
                 : CurrencyNames.atSite(part.currencies(), Set.of(), settings.currency());
+    }
+
+    /**
+     * The version of these parts. Each is given the site's currency if it has none, lest a later change of that relabel its amounts.
+     *
+     * @param missed a version that the site lacks. If that had just these rows without a currency, it is given in their place
+     */
+    Publication versionOf(Collection<Part> parts, Optional<DataVersion> missed) throws IOException {
+        Publication stated = Publication.of(
+                parts.stream().map(part -> part.withUnits(of(part))).toList(), settings.siteSecret());
+        Publication unstated =
+                Publication.of(parts.stream().map(this::withoutCurrency).toList(), settings.siteSecret());
+        return missed.equals(Optional.of(unstated.version())) ? unstated : stated;
+    }
+
+    private Part withoutCurrency(Part part) {
+        Map<String, String> units = new HashMap<>(part.currencies());
+        units.remove(Currencies.OTHER_COLUMNS, settings.currency());
+        return part.withUnits(units);
+    }
+
+    /** Its columns of numbers, but for empty ones, which have not yet shown that they are no dates. */
+    Set<String> numbersIn(Part part) {
+        SegmentedTable table = directory.table(part.table());
+        List<Column> columns = table.schema().columns();
+        return IntStream.range(0, columns.size())
+                .filter(at -> columns.get(at).kind() == Column.Kind.NUMBER && !isEmpty(table, at))
+                .mapToObj(at -> columns.get(at).name())
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean isEmpty(SegmentedTable table, int column) {
+        return table.statistics(column).nonFinite() == table.rows();
     }
 
     /**
@@ -55,7 +95,7 @@ record UnitsRule(StoreSettings settings, TableDirectory directory) {
         for (int at = 0; at < schema.size(); at++) {
             String column = schema.columns().get(at).name();
             String unit = theirs.getOrDefault(column, Currencies.NO_AMOUNT);
-            if (!unit.equals(Currencies.NO_AMOUNT) && table.statistics(at).nonFinite() == table.rows()) {
+            if (!unit.equals(Currencies.NO_AMOUNT) && isEmpty(table, at)) {
                 units.merge(column, unit, (own, _) -> own.equals(Currencies.NO_AMOUNT) ? unit : own);
             }
         }

@@ -153,7 +153,7 @@ class DroppedRowsTest {
         Path old = loans("key,a", 0, 800, "1");
         Secret secret = disks.settings(Duration.ZERO).keyDigestSecret();
         try (TableDirectory directory = new TableDirectory(disks.state(), secret)) {
-            new TableImporter(directory, disks.archive(), disks.settings(Duration.ZERO)).first(old);
+            new TableImporter(directory, disks.archive(), disks.settings(Duration.ZERO)).first(old, Set.of());
         }
         assertThatThrownBy(() -> open(old)).hasMessageContaining("'loans' 800 rows, but the site last had 1,000");
     }

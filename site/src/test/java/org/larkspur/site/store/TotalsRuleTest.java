@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,6 +84,42 @@ class TotalsRuleTest {
             assertThat(store.current().version()).isEqualTo(version);
             assertThat(store.behind()).isEmpty();
         }
+    }
+
+    /** The last borrower's name would stop an import without a total. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            loans.rows        | 100
+            loans.format.json | {"rows": 100}
+            notes.md          | No total
+            """)
+    void aLostTableIsRebuiltWhateverTotalIsLeftBesideItsRows(String file, String text) throws IOException {
+        DataVersion version;
+        try (SiteStore store = open(stating(named(0, 100), 100), false)) {
+            version = store.append(stating(named(100, 200), 100)).version();
+        }
+        PathUtils.cleanDirectory(disks.state());
+        for (Path copy : disks.files(disks.marks())) {
+            if (copy.toString().endsWith(".table")) {
+                Files.delete(copy);
+            }
+        }
+        Path newer = named(0, 200);
+        Files.writeString(newer.resolve(file), text);
+        try (SiteStore store = open(newer, false)) {
+            assertThat(store.current().version()).isEqualTo(version);
+        }
+    }
+
+    private Path named(int from, int to) throws IOException {
+        Path folder = Files.createTempDirectory(disks.root(), "export");
+        Files.writeString(folder.resolve("loans.schema.json"), "{\"skip\": [\"name\"]}");
+        Files.writeString(
+                folder.resolve("loans.csv"),
+                IntStream.range(from, to)
+                        .mapToObj(key -> "%d,%s,%d\n".formatted(key, key == 199 ? "Max" : "LN-" + key, 7 * key))
+                        .collect(Collectors.joining("", "key,name,amount\n", "")));
+        return folder;
     }
 
     @Test
