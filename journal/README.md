@@ -1018,3 +1018,4 @@ One entry for each bug, under its id.
 - [5004](5004-the-prepared-column.md) The interface of a prepared column
 - [5005](5005-the-certificate.md) The interface of a version's certified groups
 - [5006](5006-where-the-time-goes.md) Where the time goes
+- [5220](5220-a-second-look-at-totals-and-currencies.md) A second look at control totals and currencies
