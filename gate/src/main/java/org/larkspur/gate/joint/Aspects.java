@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.RowExpr;
@@ -23,6 +24,8 @@ import org.larkspur.gate.view.ColumnView;
  *   <li>the plain columns, with no weight or pivot;
  *   <li>the factors that may be filters inside the operand;
  *   <li>the datasets' own columns behind the shifts. Undoing a shift by arithmetic would leave dust for zeros;
+ *   <li>the label, if there is one;
+ *   <li>whether each of some stored columns has a value;
  *   <li>the row's part, and its position in the product.
  * </ol>
  */
@@ -30,14 +33,17 @@ public final class Aspects {
     private static final int MOST_FACTORS = 8192;
 
     private final MaskedOperand operand;
+    private final RowParts parts;
     private final List<RowExpr> extras;
     private final int factors;
+    private final int beforePresence;
     private final int[] raw;
 
     /** For each raw cell, the position of its value, counted from the first plain column. */
     private final int[] origins;
 
-    Aspects(MaskedOperand operand, RowExpr part) {
+    Aspects(MaskedOperand operand, RowParts parts) {
+        this.parts = parts;
         this.operand = operand;
         this.extras = new ArrayList<>(InnerFilter.vectorsIn(
                 List.of(operand.side().left(), operand.side().weight())));
@@ -46,7 +52,10 @@ public final class Aspects {
             throw Declined.because(Refusal.TOO_LARGE);
         }
         int[] unshifted = unshift();
-        extras.add(part);
+        parts.label().ifPresent(extras::add);
+        this.beforePresence = extraCols();
+        extras.addAll(parts.present());
+        extras.add(parts.number());
         int[] moved = IntStream.range(0, columns())
                 .filter(col -> unshifted[col] != col || operand.pivots()[col] != 0)
                 .toArray();
@@ -82,6 +91,17 @@ public final class Aspects {
         return IntStream.concat(IntStream.of(columns()), IntStream.range(first, first + factors));
     }
 
+    OptionalInt label() {
+        return parts.label().isPresent()
+                ? OptionalInt.of(cells() + columns() + beforePresence - 1)
+                : OptionalInt.empty();
+    }
+
+    IntStream presences() {
+        int first = cells() + columns();
+        return IntStream.range(first + beforePresence, first + extraCols() - 1);
+    }
+
     static int partOf(double[] row) {
         return (int) row[row.length - 2];
     }
@@ -104,6 +124,7 @@ public final class Aspects {
         public double[] next() {
             System.arraycopy(rows.next(), 0, row, 0, operand.cols());
             rows.copy(row, cells());
+            row[row.length - 2] = 2 * row[row.length - 2] + (parts.isNew().test((long) position) ? 1 : 0);
             row[row.length - 1] = position++;
             double weight = row[columns()];
             for (int index = 0; index < origins.length; index++) {
