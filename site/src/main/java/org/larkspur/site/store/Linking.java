@@ -190,7 +190,7 @@ public final class Linking {
                         .between(before, directory.table(list.table()), list.dataset())
                         .altered()
                 > 0) {
-            publisher.prepare(versions, made, _ -> {});
+            publisher.prepare(versions, made, Optional.empty(), _ -> {});
         }
     }
 
