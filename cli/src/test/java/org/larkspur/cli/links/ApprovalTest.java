@@ -231,8 +231,13 @@ class ApprovalTest {
 
         Work recalling = new Work(List.of(gradient(COHORT, step(forged.recalled()))), Set.of(forged.lineage()));
         assertThat(answersTo(recalling)).containsExactly(new Answer.Forgotten());
-        assertThat(answerTo(gradient(COHORT, step(forged.kept())))).isEqualTo(Refusal.NOT_ADMITTED);
+        Work keeping = new Work(List.of(gradient(COHORT, step(forged.kept()))), Set.of(forged.lineage()));
+        assertThat(answersTo(keeping)).containsExactly(Refusal.NOT_ADMITTED);
         assertThat(answersTo(recalling)).containsExactly(Refusal.NOT_ADMITTED);
+
+        // A step that does not retain the value lets go of it, and of what it matched.
+        assertThat(answerTo(gradient(COHORT, step(forged.kept())))).isEqualTo(Refusal.NOT_ADMITTED);
+        assertThat(answersTo(recalling)).containsExactly(new Answer.Forgotten());
     }
 
     @Test
