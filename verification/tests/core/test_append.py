@@ -50,7 +50,7 @@ def test_a_month_is_added_by_everyone_and_the_join_names_who_is_behind(growing, 
 
     behind = growing.run(JOINED, {})
     expect.fails(behind, "KEY_MISMATCH")
-    assert "Ask bureau to add the 260 borrowers" in json.dumps(behind.error)
+    assert "Ask bureau to add the borrowers that it lacks, which are at least 260," in json.dumps(behind.error)
 
     growing.command("publish", "--append", "bureau", write(tmp_path, "bureau", NEW))
     assert_serves(growing, OLD, NEW)
