@@ -1018,8 +1018,11 @@ One entry for each bug, under its id.
 - [5004](5004-the-prepared-column.md) The interface of a prepared column
 - [5005](5005-the-certificate.md) The interface of a version's certified groups
 - [5006](5006-where-the-time-goes.md) Where the time goes
+- [5220](5220-a-second-look-at-totals-and-currencies.md) A second look at control totals and currencies
 - [5600](5600-what-filled-the-sites-heaps.md) What filled the sites' heaps, and how the policy is charged
 - [5601](5601-pairs-are-counted-from-bitmaps.md) Pairs of sets are counted from bitmaps, once for each version
 - [5602](5602-what-the-benchmarks-analysts-leave-out.md) What the benchmark's analysts leave out under approvals
+- [5720](5720-a-check-of-linking-and-the-joined-logit.md) A check of linking and the joined logit, by someone who wrote neither
 - [5520](5520-a-second-reading-of-the-accuracy-changes.md) A second reading of the changes to the accuracy check
 - [5340](5340-four-holes-in-the-ledgers-id-and-the-holders-lists.md) Four holes in the ledger's id and the lists of holders
+- [5320](5320-a-second-reading-of-holders-ids-and-pairs.md) A second reading of the holders' lists, the ledger's id, and the part rule's shortcuts
