@@ -605,7 +605,6 @@ class MembershipTest {
     }
 
     @Test
-    @KnownIssue(value = "G4: a newcomer is not told of a forgotten holder", symptom = "opened without lender")
     void aForgottenHolderIsStillNeededOnceOnlyALaterOneIsLeft() throws Exception {
         forgetThatLender2HoldsAdded();
         publishFirst(world.partner);

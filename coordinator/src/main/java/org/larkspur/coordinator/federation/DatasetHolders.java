@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -22,8 +23,11 @@ import org.larkspur.protocol.Wire;
  * its holders have stored a list that has the newcomer.
  */
 final class DatasetHolders {
-    /** @param changedIn the revision since which it has had these sites */
-    private record HolderList(SortedSet<SiteId> sites, long changedIn) {}
+    /**
+     * @param remembered further holders that only the lists of these sites have, which a newcomer must learn too
+     * @param changedIn the revision since which it has had these names
+     */
+    private record HolderList(SortedSet<SiteId> sites, Set<SiteId> remembered, long changedIn) {}
 
     /** @param settled the sites of which the leader is sure that they hold nothing else: they have told it so, or were removed */
     private record Lists(long revision, Map<DatasetName, HolderList> byDataset, Set<SiteId> settled) {}
@@ -55,11 +59,13 @@ final class DatasetHolders {
      */
     synchronized boolean review() {
         boolean moved = false;
-        for (Map.Entry<Member, SiteClaim> each : revise().entrySet()) {
+        Map<Member, SiteClaim> claims = revise();
+        for (Map.Entry<Member, SiteClaim> each : claims.entrySet()) {
             SiteClaim claim = each.getValue();
             if (claim.proposal() != 0) {
                 moved |= each.getKey()
-                        .decide(new ProposalDecision(claim.proposal(), awaitedBy(each.getKey(), claim.proposed())));
+                        .decide(new ProposalDecision(
+                                claim.proposal(), awaitedBy(each.getKey(), claim.proposed(), claims)));
             }
         }
         return moved;
@@ -77,7 +83,8 @@ final class DatasetHolders {
             if (list.sites().contains(member.site())) {
                 news.addLists(Wire.Holders.OfDataset.newBuilder()
                         .setDataset(dataset.name())
-                        .addAllSites(namesOf(list.sites())));
+                        .addAllSites(namesOf(list.sites()))
+                        .addAllRemembered(namesOf(list.remembered())));
             }
         });
         return Optional.of(news.build());
@@ -155,11 +162,11 @@ final class DatasetHolders {
                                 .noneMatch(member -> member.isRecorded() && member.holdsAnyOf(Set.of(dataset)))));
     }
 
-    private Optional<SiteId> awaitedBy(Member newcomer, Set<DatasetName> proposed) {
+    private Optional<SiteId> awaitedBy(Member newcomer, Set<DatasetName> proposed, Map<Member, SiteClaim> claims) {
         return proposed.stream()
                 .map(lists.byDataset()::get)
-                .flatMap(list ->
-                        list.sites().stream().filter(site -> roster.get(site).holdersStored() < list.changedIn()))
+                .flatMap(list -> list.sites().stream()
+                        .filter(site -> claims.get(roster.get(site)).stored().revision() < list.changedIn()))
                 .findFirst()
                 .or(() -> unheardRivalOf(newcomer, proposed).map(Member::site));
     }
@@ -170,7 +177,13 @@ final class DatasetHolders {
         roster.all().forEach(member -> claims.put(member, member.claim()));
         Map<DatasetName, SortedSet<SiteId>> holders = new HashMap<>();
         Set<SiteId> settled = new TreeSet<>(removed);
+        Map<DatasetName, Set<SiteId>> further = new HashMap<>();
         claims.forEach((member, claim) -> {
+            claim.stored().further().forEach((dataset, sites) -> {
+                if (claim.datasets().contains(dataset)) {
+                    further.computeIfAbsent(dataset, _ -> new TreeSet<>()).addAll(sites);
+                }
+            });
             claim.datasets()
                     .forEach(dataset -> holders.computeIfAbsent(dataset, _ -> new TreeSet<>())
                             .add(member.site()));
@@ -180,11 +193,17 @@ final class DatasetHolders {
         });
         long next = lists.revision() + 1;
         Map<DatasetName, HolderList> byDataset = new TreeMap<>();
-        holders.forEach((dataset, sites) -> byDataset.put(
-                dataset,
-                Optional.ofNullable(lists.byDataset().get(dataset))
-                        .filter(before -> before.sites().equals(sites))
-                        .orElse(new HolderList(sites, next))));
+        holders.forEach((dataset, sites) -> {
+            Set<SiteId> remembered = further.getOrDefault(dataset, Set.of()).stream()
+                    .filter(site -> !settled.contains(site))
+                    .collect(Collectors.toCollection(TreeSet::new));
+            byDataset.put(
+                    dataset,
+                    Optional.ofNullable(lists.byDataset().get(dataset))
+                            .filter(before -> before.sites().equals(sites)
+                                    && before.remembered().equals(remembered))
+                            .orElse(new HolderList(sites, remembered, next)));
+        });
         if (!byDataset.equals(lists.byDataset()) || !settled.equals(lists.settled())) {
             lists = new Lists(next, byDataset, settled);
         }

@@ -82,8 +82,8 @@ final class Member {
     private long lastSentAt = Long.MIN_VALUE;
     private ProposalDecision decision = ProposalDecision.NONE;
 
-    /** The revision of the {@link DatasetHolders} that the site has stored, as it has said on this link. */
-    private volatile long holdersStored;
+    /** As the site has said on this link. */
+    private volatile StoredHolders holdersStored = StoredHolders.NONE;
 
     Member(SiteId site, AwakeClock clock) {
         this.site = site;
@@ -140,7 +140,8 @@ final class Member {
                 datasetsClaimed().collect(Collectors.toSet()),
                 checked,
                 publication.proposal(),
-                Set.copyOf(publication.proposed()));
+                Set.copyOf(publication.proposed()),
+                holdersStored);
     }
 
     private Stream<DatasetName> datasetsClaimed() {
@@ -149,7 +150,7 @@ final class Member {
     }
 
     long holdersStored() {
-        return holdersStored;
+        return holdersStored.revision();
     }
 
     /** @return whether that is news */
@@ -188,7 +189,7 @@ final class Member {
         Wire.Beat.Builder greeting = Wire.Beat.newBuilder().setTerm(termHere(term));
         if (kind == LinkKind.MAIN) {
             session = Optional.empty();
-            holdersStored = 0;
+            holdersStored = StoredHolders.NONE;
             sendAnchor(greeting);
         } else {
             beat(kind, greeting);
@@ -280,7 +281,7 @@ final class Member {
             lastEcho = heartbeat.getEcho();
             measurements.record(heartbeat, clock.nanos() - lastEcho);
         }
-        holdersStored = heartbeat.getHoldersStored();
+        holdersStored = StoredHolders.in(heartbeat);
         if (heartbeat.hasLastLeader()) {
             Wire.LeaderTime told = heartbeat.getLastLeader();
             lastLeader = Optional.of(new ClockOffset(told.getTerm(), told.getNanos() - clock.nanos()));

@@ -9,4 +9,9 @@ import org.larkspur.algebra.id.DatasetName;
  * @param isFirstHand whether the site has told this leader so
  * @param proposal the number of the one that is open, or 0
  */
-record SiteClaim(Set<DatasetName> datasets, boolean isFirstHand, long proposal, Set<DatasetName> proposed) {}
+record SiteClaim(
+        Set<DatasetName> datasets,
+        boolean isFirstHand,
+        long proposal,
+        Set<DatasetName> proposed,
+        StoredHolders stored) {}

@@ -1,5 +1,6 @@
 package org.larkspur.site.gateway;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.larkspur.protocol.Wire;
@@ -25,6 +26,7 @@ final class Heartbeats {
     private Optional<Wire.Beat> last = Optional.empty();
     private boolean greeted;
     private long holdersStored;
+    private List<Wire.Holders.OfDataset> furtherHolders = List.of();
     private Status reported = new Status(-1, Wire.Heartbeat.getDefaultInstance());
 
     /** @param linkIsStuck while it holds no heartbeat is sent, since the site cannot deliver its answers */
@@ -35,7 +37,8 @@ final class Heartbeats {
         this.outbox = outbox;
     }
 
-    synchronized void storedHolders(long revision) {
+    synchronized void storedHolders(long revision, List<Wire.Holders.OfDataset> further) {
+        furtherHolders = further;
         holdersStored = revision;
     }
 
@@ -86,6 +89,7 @@ final class Heartbeats {
         return Wire.Heartbeat.newBuilder()
                 .setFence(fence)
                 .setHoldersStored(holdersStored)
+                .addAllFurtherHolders(furtherHolders)
                 .setScanBytesPerSecond(gauges.scanBytesPerSecond())
                 .setFlopsPerSecond(gauges.flopsPerSecond())
                 .setMemoryBytes(gauges.rowMemoryBudgetBytes())

@@ -50,6 +50,21 @@ final class HolderLists {
         return holders;
     }
 
+    /** The holders that this site knows of, and the leader's ledger does not. */
+    List<Wire.Holders.OfDataset> beyond(Wire.Holders news) {
+        return news.getListsList().stream()
+                .map(told -> Wire.Holders.OfDataset.newBuilder()
+                        .setDataset(told.getDataset())
+                        .addAllSites(
+                                leftOutBy(sitesNamed(told.getSitesList()), Set.of(new DatasetName(told.getDataset())))
+                                        .stream()
+                                        .map(SiteId::name)
+                                        .toList())
+                        .build())
+                .filter(further -> further.getSitesCount() > 0)
+                .toList();
+    }
+
     /** @return whether the news is on disk */
     synchronized boolean store(Wire.Holders news) {
         Set<SiteId> settled = sitesNamed(news.getSettledList());
@@ -58,6 +73,7 @@ final class HolderLists {
             DatasetName dataset = new DatasetName(told.getDataset());
             Set<SiteId> holders = leftOutBy(settled, Set.of(dataset));
             holders.addAll(sitesNamed(told.getSitesList()));
+            holders.addAll(sitesNamed(told.getRememberedList()));
             next.put(dataset, holders);
         }
         if (next.equals(lists)) {
