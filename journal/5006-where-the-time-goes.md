@@ -67,4 +67,4 @@ The medians differ by less than the runs do. But the quiet pair is 10% slower, a
 
 ## The fuzzer
 
-Two fresh runs of 5,000 scripts, from the seeds 8,420,000 and 9,530,000, gave no wrong answer. They refused 77 of 3,977 and 56 of 4,003 stable scripts.
+Two fresh runs of 5,000 scripts, from the seeds 8,420,000 and 9,530,000, gave no wrong answer. They refused 77 of 3,977 and 56 of 4,003 stable scripts, where the release before refuses 76 and 56 of the same.
