@@ -18,6 +18,7 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
 
     /** For the publication that is to follow the current one of these versions, if they have any. */
     Snapshot of(Publication publication, Versions versions) throws IOException {
+        new UnitsRule(settings, directory).settle(publication);
         Map<DatasetName, Table> tables = new HashMap<>();
         Map<KeyDigest, Table> keyHashes = new HashMap<>();
         List<LinkedViews.Range> ranges = new ArrayList<>();

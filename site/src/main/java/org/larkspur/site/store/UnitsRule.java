@@ -1,6 +1,7 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -27,21 +28,35 @@ record UnitsRule(StoreSettings settings, TableDirectory directory) {
         }
     }
 
-    /** A part that was published without a currency is in the one that the site states now. */
-    Map<String, String> of(Part part) {
-        return part.currencies().containsKey(Currencies.OTHER_COLUMNS)
+    /** A part that was published without a currency is in the {@link FirstCurrency}. */
+    Map<String, String> of(Part part) throws IOException {
+        return hasCurrency(part)
                 ? part.currencies()
-                : CurrencyNames.atSite(part.currencies(), Set.of(), settings.currency());
+                : CurrencyNames.atSite(part.currencies(), Set.of(), new FirstCurrency(settings).get());
+    }
+
+    /** Before a version is served, so that no later setting can relabel its amounts. */
+    void settle(Publication served) throws IOException {
+        if (!served.ownParts().stream().allMatch(UnitsRule::hasCurrency)) {
+            new FirstCurrency(settings).keep();
+        }
+    }
+
+    private static boolean hasCurrency(Part part) {
+        return part.currencies().containsKey(Currencies.OTHER_COLUMNS);
     }
 
     /**
-     * The version of these parts. Each is given the site's currency if it has none, lest a later change of that relabel its amounts.
+     * The version of these parts. Each records its currency, if it has not yet.
      *
      * @param missed a version that the site lacks. If that had just these rows without a currency, it is given in their place
      */
     Publication versionOf(Collection<Part> parts, Optional<DataVersion> missed) throws IOException {
-        Publication stated = Publication.of(
-                parts.stream().map(part -> part.withUnits(of(part))).toList(), settings.siteSecret());
+        List<Part> labelled = new ArrayList<>();
+        for (Part part : parts) {
+            labelled.add(part.withUnits(of(part)));
+        }
+        Publication stated = Publication.of(labelled, settings.siteSecret());
         Publication unstated =
                 Publication.of(parts.stream().map(this::withoutCurrency).toList(), settings.siteSecret());
         return missed.equals(Optional.of(unstated.version())) ? unstated : stated;
@@ -73,7 +88,7 @@ record UnitsRule(StoreSettings settings, TableDirectory directory) {
      * @param otherwise what the owner can do in place of an append
      * @throws ImportException if a column would be in two
      */
-    Map<String, String> afterAppend(Part served, Part added, String otherwise) throws ImportException {
+    Map<String, String> afterAppend(Part served, Part added, String otherwise) throws IOException {
         Map<String, String> units = filledFrom(served, added);
         NavigableMap<Integer, String> conflicts = Currencies.conflicts(
                 directory.table(served.table()).schema(),
@@ -87,7 +102,7 @@ record UnitsRule(StoreSettings settings, TableDirectory directory) {
     }
 
     /** A column that is empty, and names no unit, has the other part's. */
-    private Map<String, String> filledFrom(Part other, Part part) {
+    private Map<String, String> filledFrom(Part other, Part part) throws IOException {
         SegmentedTable table = directory.table(part.table());
         Schema schema = table.schema();
         Map<String, String> theirs = of(other);

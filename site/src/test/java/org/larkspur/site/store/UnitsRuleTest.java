@@ -59,6 +59,27 @@ class UnitsRuleTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void soDoesOneThatWasStoredBeforeTheSiteStatedAny(int disksLost) throws IOException {
+        Path first = export(0, "7");
+        open(first, "", true).close();
+        open(first, "DKK", false).close();
+        if (disksLost == 1) {
+            PathUtils.cleanDirectory(new Disks(root).state());
+        } else if (disksLost == 2) {
+            loseBothDisks();
+        }
+        try (SiteStore store = open(first, "EUR", false)) {
+            assertThat(store.behind()).isEmpty();
+            assertThat(unitsOf(store)).isEqualTo(Map.of("", "DKK"));
+            assertThatThrownBy(() -> store.append(export(100, "7"))).hasMessageContaining("in DKK at the site");
+
+            store.publishAndReport(first, DroppedRows.REFUSE);
+            assertThat(unitsOf(store)).isEqualTo(Map.of("", "EUR"));
+        }
+    }
+
     @Test
     void soDoesAStoredDatasetThatTheNextPublicationLeavesAlone() throws IOException {
         Path first = export(0, "7");
