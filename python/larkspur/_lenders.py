@@ -33,10 +33,11 @@ class SomeSites:
     def call(
         self, method: str, path: str, body: dict[str, Any] | None = None, held: float = 0, deadline: float = math.inf
     ) -> Any:
-        if body is not None and path in ("/v1/jobs", "/v1/explain"):
-            body = body | {"sites": self._sites()}
-        elif path == "/v1/datasets":
-            path += "?" + urlencode({"site": self._sites()}, doseq=True)
+        names, keep = self._choice()
+        if names and body is not None and path in ("/v1/jobs", "/v1/explain"):
+            body = body | {"sites" if keep else "without": names}
+        elif names and path == "/v1/datasets":
+            path += "?" + urlencode({"site" if keep else "without": names}, doseq=True)
         return self._root().call(method, path, body, held, deadline)
 
     def _root(self) -> Coordinators:
@@ -45,12 +46,17 @@ class SomeSites:
     def _covers(self, site: str) -> bool:
         return (site in self._names) == self._keep
 
-    def _sites(self) -> list[str]:
-        """The others are looked up each time, so that a lender who joins later is not left out."""
-        return list(self._names) if self._keep else list(filter(self._covers, _names_of(self._whole)))
+    def _choice(self) -> Choice:
+        """All the calls as one. "All but these" never becomes a list of the others, which might lack a lender."""
+        if self._keep or not isinstance(self._whole, SomeSites):
+            return Choice(list(self._names), self._keep)
+        earlier = self._whole._choice()
+        if earlier.keep:
+            return Choice(list(filter(self._covers, earlier.names)), True)
+        return Choice([*earlier.names, *self._names], False)
 
 
 def _names_of(sites: Coordinators | SomeSites) -> list[str]:
     if isinstance(sites, SomeSites):
-        return sites._sites()
+        return list(filter(sites._covers, _names_of(sites._whole)))
     return [site["name"] for site in sites.call("GET", "/v1/sites")["sites"]]

@@ -77,6 +77,16 @@ def test_a_bad_list_is_refused(three, sites, message):
             assert reply.status in (400, 422) and message in reply.body["error"]["message"]
 
 
+def test_a_job_says_whom_it_leaves_out_and_so_does_its_repeat(three):
+    first = larkspur.connect(three.folder).without("south").without("bureau").submit(GRAM)
+    np.testing.assert_allclose(first.result()["gram"], X[:900].T @ X[:900], rtol=1e-9)
+    with three.analyst() as api:
+        for job in (api.job(first.id), api.wait(first.repeat().id)):
+            assert (job.get("sites"), job["without"], sorted(job["versions"])) == (None, ["bureau", "south"], TWO)
+        assert "no site named 'suoth'" in api.submit(GRAM, {}, without=["suoth"]).body["error"]["message"]
+        assert "not both" in api.submit(GRAM, {}, sites=TWO, without=["south"]).body["error"]["message"]
+
+
 def test_a_request_id_belongs_to_its_sites(three):
     with three.analyst() as api:
         first = api.submit(GRAM, {}, sites=TWO, request_id="once")
@@ -95,7 +105,7 @@ def test_a_join_with_a_partner_needs_it_and_every_lender(three):
     join = 'write(colMeans(cbind(read("loans"), read("scores"))), "means")'
     refused = three.run(join, {}, sites=[*TWO, "bureau"])
     assert refused.code == "KEY_MISMATCH" and "can leave out no lender" in refused.error["hint"]
-    assert "only the sites that it names" in three.run(join, {}, sites=list(SIZES)).error["hint"]
+    assert "only the sites that it has chosen" in three.run(join, {}, sites=list(SIZES)).error["hint"]
     expect.completes(three.run(join, {}, sites=three.sites))
 
 
@@ -120,6 +130,7 @@ def test_the_command_names_sites_on_a_cluster_and_on_pooled_files(three, tmp_pat
     script.write_text('print(nrow(read("loans")))')
     for place in (["--dir", three.folder], ["--pooled", three.folder.parent / "data"]):
         assert command("run", *place, "--sites", "east,south", script).stdout.strip() == "700"
+        assert command("run", *place, "--without", "north", script).stdout.strip() == "700"
 
 
 def test_with_a_lender_cut_off_jobs_without_it_complete_under_any_leader(three):

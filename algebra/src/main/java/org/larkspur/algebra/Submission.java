@@ -17,30 +17,42 @@ import org.larkspur.algebra.id.SiteId;
  * What an analyst asked for. An argument is a Long, a Double, a Boolean or a String.
  *
  * @param sites those to whose rows the job is confined. If none is named, it has all the sites' rows
+ * @param without those whose rows it leaves out
  * @param repeats null unless it is to run on an earlier job's versions
  */
 public record Submission(
-        AnalystId analyst, String script, SortedMap<String, Object> args, SortedSet<SiteId> sites, Repeat repeats) {
+        AnalystId analyst,
+        String script,
+        SortedMap<String, Object> args,
+        SortedSet<SiteId> sites,
+        SortedSet<SiteId> without,
+        Repeat repeats) {
     public Submission {
         args = Collections.unmodifiableSortedMap(new TreeMap<>(args));
         sites = Collections.unmodifiableSortedSet(sites == null ? new TreeSet<>() : new TreeSet<>(sites));
+        without = Collections.unmodifiableSortedSet(without == null ? new TreeSet<>() : new TreeSet<>(without));
     }
 
     public Submission(AnalystId analyst, String script, SortedMap<String, Object> args) {
-        this(analyst, script, args, new TreeSet<>());
+        this(analyst, script, args, SiteChoice.ALL, null);
     }
 
-    public Submission(AnalystId analyst, String script, SortedMap<String, Object> args, SortedSet<SiteId> sites) {
-        this(analyst, script, args, sites, null);
+    public Submission(
+            AnalystId analyst, String script, SortedMap<String, Object> args, SiteChoice choice, Repeat repeats) {
+        this(analyst, script, args, new TreeSet<>(choice.named()), new TreeSet<>(choice.without()), repeats);
+    }
+
+    public SiteChoice choice() {
+        return new SiteChoice(sites, without);
     }
 
     public boolean includes(SiteId site) {
-        return sites.isEmpty() || sites.contains(site);
+        return choice().includes(site);
     }
 
     /** Ends the hint of a failure that one site has caused. */
     public static String howToLeaveOut(String site) {
-        return "To run without %1$s's rows, name the other sites in \"sites\" (--sites), or use without(\"%1$s\") in Python."
+        return "To run without %1$s's rows, name it in \"without\" (--without), or use without(\"%1$s\") in Python."
                 .formatted(site);
     }
 

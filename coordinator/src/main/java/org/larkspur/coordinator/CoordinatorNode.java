@@ -189,7 +189,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 ledger,
                 jobs,
                 new Sites(
-                        named -> hub.among(named).catalog(),
+                        choice -> hub.among(choice).catalog(),
                         hub::health,
                         hub::unheardFounders,
                         hub::formerAnchors,

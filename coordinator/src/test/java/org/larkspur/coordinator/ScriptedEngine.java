@@ -14,6 +14,7 @@ import org.larkspur.algebra.AxisNames;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.SiteRates;
@@ -161,13 +162,13 @@ public final class ScriptedEngine implements Engine {
     }
 
     @Override
-    public Availability availability(Set<SiteId> named, Set<DatasetName> datasets) {
-        return datasets.isEmpty() || named.equals(Set.of(NEARBY)) ? Availability.AVAILABLE : remote;
+    public Availability availability(SiteChoice choice, Set<DatasetName> datasets) {
+        return datasets.isEmpty() || choice.named().equals(Set.of(NEARBY)) ? Availability.AVAILABLE : remote;
     }
 
     @Override
-    public void requireSites(Set<SiteId> named, Set<DatasetName> datasets) {
-        if (availability(named, datasets) == Availability.UNREACHABLE) {
+    public void requireSites(SiteChoice choice, Set<DatasetName> datasets) {
+        if (availability(choice, datasets) == Availability.UNREACHABLE) {
             throw new LarkspurException(ErrorCode.SITE_UNREACHABLE, "lender-01 is silent", "Try later.");
         }
     }

@@ -59,12 +59,17 @@ final class PooledData {
 
     /**
      * @param sites whose files to read, or null for all
+     * @param without whose files to leave out, or null
      * @param owner is shown each schema that is drafted
      */
-    PooledData(Path data, List<String> sites, PrintWriter owner) throws IOException {
+    PooledData(Path data, List<String> sites, List<String> without, PrintWriter owner) throws IOException {
         this.owner = owner;
         List<DataFile> files = DataFile.inDataFolder(data);
+        List<DataFile> leftOut = without == null ? List.of() : ofSites(files, without);
         for (DataFile file : sites == null ? files : ofSites(files, sites)) {
+            if (leftOut.contains(file)) {
+                continue;
+            }
             datasets.computeIfAbsent(file.dataset(), _ -> new ArrayList<>()).add(file);
         }
     }

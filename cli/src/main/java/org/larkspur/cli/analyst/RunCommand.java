@@ -80,7 +80,10 @@ public final class RunCommand extends Subcommand {
     private void runPooled(SubmitRequest request) throws IOException {
         try {
             report.finished(Script.compile(Procedures.expand(request.script()))
-                    .runOn(request.args(), new Datasets.Pooled(new PooledData(pooled, request.sites(), err())::read)));
+                    .runOn(
+                            request.args(),
+                            new Datasets.Pooled(
+                                    new PooledData(pooled, request.sites(), request.without(), err())::read)));
         } catch (LarkspurException failure) {
             report.refused(failure);
             throw failure;

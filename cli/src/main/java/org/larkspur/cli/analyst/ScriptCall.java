@@ -23,6 +23,9 @@ final class ScriptCall {
             description = "Use only these sites' rows. Default: all.")
     private List<String> sites;
 
+    @Option(names = "--without", split = ",", paramLabel = "SITE", description = "Leave out these sites' rows.")
+    private List<String> without;
+
     // Gains a way to compare plans. Off because the planner's own choice was within 1.25 times the best forced one in
     // 18 of 20 unseen cases, and 1.56 times at worst, while a wrong one can take over three times as long. Turn it on
     // to measure a plan, or where the planner is seen to choose badly. See journal/0161 and journal/0221.
@@ -33,6 +36,6 @@ final class ScriptCall {
     private Map<String, String> force = new LinkedHashMap<>();
 
     SubmitRequest request() throws IOException {
-        return new SubmitRequest(script.text(), script.args(), tolerance, force).at(sites);
+        return new SubmitRequest(script.text(), script.args(), tolerance, force).at(sites, without);
     }
 }

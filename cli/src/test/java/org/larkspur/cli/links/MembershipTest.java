@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -44,7 +44,6 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.Messages;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.testing.KnownIssue;
 
 /** What one site says, or has not yet said, stops no job that does not need it. */
 @Timeout(120)
@@ -562,18 +561,16 @@ class MembershipTest {
         assertFailsFor(world.lender2, openingOn("both", ADDED, Set.of(world.lender1.id, world.lender2.id)));
     }
 
-    /** The Python client's {@code without} names the other sites of the catalog. */
     @Test
-    @KnownIssue(value = "G4: a job cannot say which sites it leaves out", symptom = "opened without lender")
     void aJobThatLeavesOutOneSiteLeavesOutNoOtherAfterARestoreWithOldSettings() throws Exception {
         leadWith(2, withoutLender2);
         world.started().advance(5);
         restoreAfterLender2HasJoined();
 
-        Set<SiteId> others = new TreeSet<>(
-                world.hub().health().stream().map(SiteHealth::site).toList());
-        others.remove(world.partner.id);
-        assertFailsFor(world.lender2, openingOn("job", LOANS, others));
+        assertFailsFor(world.lender2, openingOn("job", LOANS, without(world.partner)));
+        assertThat(world.finish(openingOn("meant", LOANS, without(world.lender2)))
+                        .versions())
+                .containsOnlyKeys(world.lender1.id);
     }
 
     @Test
@@ -687,8 +684,15 @@ class MembershipTest {
     }
 
     private Future<Federation> openingOn(String job, DatasetName dataset, Set<SiteId> sites) throws Exception {
-        Submission named =
-                new Submission(Questions.SUBMISSION.analyst(), "print(1)", new TreeMap<>(), new TreeSet<>(sites));
+        return openingOn(job, dataset, SiteChoice.only(sites));
+    }
+
+    private static SiteChoice without(TestSite site) {
+        return new SiteChoice(Set.of(), Set.of(site.id));
+    }
+
+    private Future<Federation> openingOn(String job, DatasetName dataset, SiteChoice choice) throws Exception {
+        Submission named = new Submission(Questions.SUBMISSION.analyst(), "print(1)", new TreeMap<>(), choice, null);
         return world.begin(() -> world.hub().open(Questions.attempt(job), named, Set.of(dataset)));
     }
 

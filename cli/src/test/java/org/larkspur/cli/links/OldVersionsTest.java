@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.Repeat;
+import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.approval.Subject;
 import org.larkspur.algebra.id.AnalystId;
@@ -265,7 +265,7 @@ class OldVersionsTest {
     }
 
     private static Submission claim(AnalystId analyst, String script, SortedMap<String, Object> args, Repeat repeats) {
-        return new Submission(analyst, script, args, new TreeSet<>(), repeats);
+        return new Submission(analyst, script, args, SiteChoice.ALL, repeats);
     }
 
     private static Federation open(Simulation world, String job, Submission submission) throws Exception {

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Federation;
@@ -97,7 +98,7 @@ class OutageTest {
 
         world.advance(120);
         assertThat(world.hub().availability(Set.of(LOANS))).isEqualTo(Availability.UNREACHABLE);
-        assertThat(world.hub().among(Set.of(world.lender2.id)).availability(Set.of(LOANS)))
+        assertThat(world.hub().among(SiteChoice.only(Set.of(world.lender2.id))).availability(Set.of(LOANS)))
                 .isEqualTo(Availability.AVAILABLE);
 
         world.heal(LENDER);

@@ -7,17 +7,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.catalog.LinkState;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.id.DataVersion;
-import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Anchor;
 import org.larkspur.coordinator.federation.SiteHealth;
 import org.larkspur.coordinator.jobs.Jobs;
@@ -92,16 +90,16 @@ final class ConsortiumRoutes {
 
     void datasets(Context http) {
         jobs.confirmLead();
-        Set<SiteId> named = http.queryParams("site").stream().map(Sites::named).collect(Collectors.toSet());
-        sites.requireCatalog(named);
-        ApiJson.reply(http, describeCatalog(named));
+        SiteChoice choice = Sites.chosen(http.queryParams("site"), http.queryParams("without"));
+        sites.requireCatalog(choice);
+        ApiJson.reply(http, describeCatalog(choice));
     }
 
     /** A client takes positions and codes from this, so the columns must be those of the versions that it names. */
-    private Listing describeCatalog(Set<SiteId> named) {
+    private Listing describeCatalog(SiteChoice choice) {
         while (true) {
             Map<String, String> versions = versions();
-            Catalog catalog = sites.catalog().apply(named);
+            Catalog catalog = sites.catalog().apply(choice);
             List<FederationMap> maps = List.copyOf(catalog.datasets());
             if (versions.equals(versions())) {
                 return new Listing(

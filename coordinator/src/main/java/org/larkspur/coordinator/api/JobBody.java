@@ -6,13 +6,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BiFunction;
+import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
-import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.library.Procedures;
 import org.larkspur.coordinator.driver.RunOptions;
 import org.larkspur.coordinator.jobs.JobRequest;
@@ -29,7 +27,8 @@ record JobBody(JobRequest request, String requestId) {
     static final int MAX_TEXT_CHARACTERS = 8192;
     static final int MAX_NAME_CHARACTERS = 256;
 
-    private static final List<String> FIELDS = List.of("script", "args", "sites", "request_id", "tolerance", "force");
+    private static final List<String> FIELDS =
+            List.of("script", "args", "sites", "without", "request_id", "tolerance", "force");
 
     static JobBody read(AnalystId analyst, Context http) {
         JsonNode body = parse(http);
@@ -43,9 +42,10 @@ record JobBody(JobRequest request, String requestId) {
         int longest = Procedures.TEXTS.containsValue(Procedures.expand(script)) ? MAX_BYTES : MAX_TEXT_CHARACTERS;
         SortedMap<String, Object> args = entries(body, "args", (name, value) -> argument(name, value, longest));
         Map<String, String> force = entries(body, "force", (name, value) -> text(value, name, MAX_NAME_CHARACTERS));
+        SiteChoice choice = Sites.chosen(sites(body, "sites"), sites(body, "without"));
         return new JobBody(
                 new JobRequest(
-                        new Submission(analyst, script, args, sites(body)), new RunOptions(tolerance(body), force)),
+                        new Submission(analyst, script, args, choice, null), new RunOptions(tolerance(body), force)),
                 requestId(body));
     }
 
@@ -100,14 +100,14 @@ record JobBody(JobRequest request, String requestId) {
         throw Rejection.malformed("the argument '" + name + "' must be a finite number, a boolean or a string");
     }
 
-    private static SortedSet<SiteId> sites(JsonNode body) {
-        JsonNode list = body.path("sites");
-        if (body.hasNonNull("sites") && (!list.isArray() || list.isEmpty())) {
-            throw Rejection.malformed("'sites' must be a list of one or more sites' names");
+    private static List<String> sites(JsonNode body, String field) {
+        JsonNode list = body.path(field);
+        if (body.hasNonNull(field) && (!list.isArray() || list.isEmpty())) {
+            throw Rejection.malformed("'" + field + "' must be a list of one or more sites' names");
         }
-        SortedSet<SiteId> sites = new TreeSet<>();
-        list.forEach(name -> sites.add(Sites.named(text(name, "sites", MAX_NAME_CHARACTERS))));
-        return sites;
+        return list.valueStream()
+                .map(name -> text(name, field, MAX_NAME_CHARACTERS))
+                .toList();
     }
 
     private static double tolerance(JsonNode body) {

@@ -146,7 +146,7 @@ final class JobRoutes {
     /** In this order, since a follower may not have heard from a site that the leader knows. */
     private void checkCanPlan(JobBody body) {
         jobs.checkLead();
-        sites.requireCatalog(body.request().submission().sites());
+        sites.requireCatalog(body.request().submission().choice());
     }
 
     private void reply(Context http, JobStatus status) throws IOException {

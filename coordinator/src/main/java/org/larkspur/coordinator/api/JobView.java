@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.jobs.AttemptReport;
@@ -28,6 +29,7 @@ record JobView(
         String script,
         Map<String, Object> args,
         List<String> sites,
+        List<String> without,
         double tolerance) {
 
     /** What can be said of a job without reading the disk. */
@@ -60,8 +62,6 @@ record JobView(
         AttemptReport report = status.report();
         Map<String, Double> estimatedError = new LinkedHashMap<>();
         report.outputs().forEach(output -> estimatedError.put(output.name(), output.estimatedError()));
-        List<String> named =
-                request.submission().sites().stream().map(SiteId::name).toList();
         Map<String, String> versions = new LinkedHashMap<>(report.versions());
         versions.replaceAll((_, name) -> new DataVersion(name).whole().name());
         return new JobView(
@@ -76,7 +76,12 @@ record JobView(
                 report.error(),
                 request.submission().script(),
                 request.submission().args(),
-                named.isEmpty() ? null : named,
+                namesOf(request.submission().sites()),
+                namesOf(request.submission().without()),
                 request.options().tolerance());
+    }
+
+    private static List<String> namesOf(Set<SiteId> sites) {
+        return sites.isEmpty() ? null : sites.stream().map(SiteId::name).toList();
     }
 }

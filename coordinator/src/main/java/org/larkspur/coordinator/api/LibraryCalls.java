@@ -46,7 +46,7 @@ record LibraryCalls(Jobs jobs) {
                                 .text());
             }
         }
-        return new JobRequest(new Submission(asked.analyst(), script, args, asked.sites()), request.options());
+        return new JobRequest(new Submission(asked.analyst(), script, args, asked.choice(), null), request.options());
     }
 
     private Model modelOf(String id, Parameter parameter, Submission asked) throws IOException, InterruptedException {
@@ -100,7 +100,7 @@ record LibraryCalls(Jobs jobs) {
             throw unusable("'%s' must come from this library's %s"
                     .formatted(parameter.name(), String.join(" or ", procedures)));
         }
-        if (parameter.terms().contains("where") && !fit.sites().equals(asked.sites())) {
+        if (parameter.terms().contains("where") && !fit.choice().equals(asked.choice())) {
             throw unusable("'" + parameter.name() + "' comes from a job of other sites");
         }
         for (String name : Stream.concat(

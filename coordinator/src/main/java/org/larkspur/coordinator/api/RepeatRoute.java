@@ -33,7 +33,7 @@ record RepeatRoute(Jobs jobs, Sites sites) {
             }
             Repeat repeat = new Repeat(
                     id.name(), first.report().versions(), first.report().datasets());
-            asked = new Submission(analyst, asked.script(), asked.args(), asked.sites(), repeat);
+            asked = new Submission(analyst, asked.script(), asked.args(), asked.choice(), repeat);
         }
         boolean wasCancelled =
                 first.report().error() != null && first.report().error().code().equals(ErrorCode.CANCELLED.name());

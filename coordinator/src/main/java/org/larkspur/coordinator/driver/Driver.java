@@ -11,11 +11,11 @@ import org.larkspur.accuracy.ReplyLog;
 import org.larkspur.accuracy.fit.FitReplies;
 import org.larkspur.accuracy.loops.ProvenLoop;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
@@ -58,7 +58,7 @@ public final class Driver implements Engine {
     @Override
     public Explanation explain(Submission submission, RunOptions options) {
         Script script = compile(submission);
-        Consortium sites = consortium.among(submission.sites());
+        Consortium sites = consortium.among(submission.choice());
         Catalog catalog = sites.catalog();
         Planner planner = new Planner(script, submission.args(), catalog, sites);
         Explanation explanation = planner.explain(Forcing.parse(options.force()), () -> ProvenLoop.objection(planner));
@@ -72,7 +72,7 @@ public final class Driver implements Engine {
             throws InterruptedException {
         Script script = compile(submission);
         Forcing forcing = Forcing.parse(options.force());
-        Consortium sites = consortium.among(submission.sites());
+        Consortium sites = consortium.among(submission.choice());
         Supplier<Set<DatasetName>> datasets = () -> script.datasets(submission.args(), sites.catalog());
         Federation federation = recovery.open(sites, attempt, submission, datasets);
         Conditions conditions = recovery.conditions(sites);
@@ -127,7 +127,7 @@ public final class Driver implements Engine {
     public Set<DatasetName> datasets(Submission submission) {
         return Script.compile(submission.script())
                 .datasets(
-                        submission.args(), consortium.among(submission.sites()).catalog());
+                        submission.args(), consortium.among(submission.choice()).catalog());
     }
 
     @Override
@@ -136,13 +136,13 @@ public final class Driver implements Engine {
     }
 
     @Override
-    public Availability availability(Set<SiteId> named, Set<DatasetName> datasets) {
-        return consortium.among(named).availability(datasets);
+    public Availability availability(SiteChoice choice, Set<DatasetName> datasets) {
+        return consortium.among(choice).availability(datasets);
     }
 
     @Override
-    public void requireSites(Set<SiteId> named, Set<DatasetName> datasets) {
-        consortium.among(named).requireSites(datasets);
+    public void requireSites(SiteChoice choice, Set<DatasetName> datasets) {
+        consortium.among(choice).requireSites(datasets);
     }
 
     /** A long script compiles to tens of megabytes, which each of its jobs holds to the end. */

@@ -1,10 +1,10 @@
 package org.larkspur.coordinator.driver;
 
 import java.util.Set;
+import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.planner.Explanation;
@@ -29,8 +29,8 @@ public interface Engine {
     /** If not, all datasets are available. */
     boolean hasOutage();
 
-    Availability availability(Set<SiteId> named, Set<DatasetName> datasets);
+    Availability availability(SiteChoice choice, Set<DatasetName> datasets);
 
     /** @throws LarkspurException that names the site, if {@link #availability} is {@code UNREACHABLE} for a site's silence */
-    void requireSites(Set<SiteId> named, Set<DatasetName> datasets);
+    void requireSites(SiteChoice choice, Set<DatasetName> datasets);
 }

@@ -1,11 +1,11 @@
 package org.larkspur.coordinator.federation;
 
 import java.util.Set;
+import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.algebra.id.SiteId;
 import org.larkspur.planner.cost.Conditions;
 
 /** All the sites, as the leading coordinator knows them. */
@@ -13,9 +13,9 @@ public interface Consortium extends Conditions {
     /** The newest datasets that each site has announced, whether or not it can be reached just now. */
     Catalog catalog();
 
-    /** As a job that names these sites sees it. One that names none sees them all. */
-    default Consortium among(Set<SiteId> named) {
-        if (!named.isEmpty()) {
+    /** As a job on these sites sees it. */
+    default Consortium among(SiteChoice choice) {
+        if (!choice.equals(SiteChoice.ALL)) {
             throw new UnsupportedOperationException("this consortium runs every job on all its sites");
         }
         return this;

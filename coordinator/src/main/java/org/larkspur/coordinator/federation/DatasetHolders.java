@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.Wire;
@@ -96,9 +97,9 @@ final class DatasetHolders {
      * @param leftOut those that the job's sites have named as further holders
      * @throws org.larkspur.algebra.LarkspurException if the ledger knows nothing of one of those
      */
-    Optional<Member> inDoubt(Set<SiteId> named, Set<DatasetName> datasets, Set<SiteId> leftOut) {
+    Optional<Member> inDoubt(SiteChoice choice, Set<DatasetName> datasets, Set<SiteId> leftOut) {
         leftOut.forEach(this::requireKnown);
-        return mostSilent(roster.among(named).flatMap(member -> {
+        return mostSilent(roster.among(choice).flatMap(member -> {
             if (!member.holdsAnyOf(datasets)) {
                 boolean isForgotten =
                         leftOut.contains(member.site()) && !member.claim().isFirstHand();
@@ -125,6 +126,15 @@ final class DatasetHolders {
     /** Whether a job has failed here for want of this site, of which the ledger knows nothing. */
     boolean isMissed(SiteId site) {
         return strangers.contains(site);
+    }
+
+    /** Whether it is a member, was one, or is a holder that only other sites remember. */
+    boolean hasHeardOf(SiteId site) {
+        return roster.find(site).isPresent()
+                || removed.contains(site)
+                || isMissed(site)
+                || lists.byDataset().values().stream()
+                        .anyMatch(list -> list.remembered().contains(site));
     }
 
     private void requireKnown(SiteId holder) {

@@ -3,6 +3,7 @@ package org.larkspur.coordinator.federation;
 import java.util.List;
 import java.util.Set;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.SiteRates;
@@ -12,11 +13,11 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.planner.masked.MaskedProduct;
 
-/** The part of the consortium that a job has named. The other sites are in no map, and nothing waits for them. */
-record NamedSites(Hub hub, Set<SiteId> named) implements Consortium {
+/** The part of the consortium that a job has chosen. The other sites are in no map, and nothing waits for them. */
+record NamedSites(Hub hub, SiteChoice choice) implements Consortium {
     @Override
     public Catalog catalog() {
-        return hub.catalog(named);
+        return hub.catalog(choice);
     }
 
     @Override
@@ -26,12 +27,12 @@ record NamedSites(Hub hub, Set<SiteId> named) implements Consortium {
 
     @Override
     public Availability availability(Set<DatasetName> datasets) {
-        return hub.availabilityOf(hub.sitesNeeded(named, datasets));
+        return hub.availabilityOf(hub.sitesNeeded(choice, datasets));
     }
 
     @Override
     public void requireSites(Set<DatasetName> datasets) {
-        hub.sitesNeeded(named, datasets).forEach(Member::requireReachable);
+        hub.sitesNeeded(choice, datasets).forEach(Member::requireReachable);
     }
 
     @Override
@@ -41,7 +42,7 @@ record NamedSites(Hub hub, Set<SiteId> named) implements Consortium {
 
     @Override
     public boolean shares(Fragment.Moments moments) {
-        return hub.shares(named, moments);
+        return hub.shares(choice, moments);
     }
 
     @Override
@@ -60,10 +61,15 @@ record NamedSites(Hub hub, Set<SiteId> named) implements Consortium {
         return hub.resume(attempt, submission, from);
     }
 
-    /** @throws LarkspurException if one of them is no member or has never announced, since the job would lack its rows */
+    /** @throws LarkspurException if a named site is no member or has never announced, since the job would lack its rows, or if a name to leave out may be misspelt */
     void requireKnown() {
         List<SiteId> all = hub.members().stream().map(Member::site).toList();
-        for (SiteId site : named) {
+        for (SiteId site : choice.without()) {
+            if (!hub.holders().hasHeardOf(site)) {
+                throw Submission.noSuchSite(site.name(), all);
+            }
+        }
+        for (SiteId site : choice.named()) {
             if (!all.contains(site)) {
                 throw Submission.noSuchSite(site.name(), all);
             } else if (hub.member(site).announcement().isEmpty()) {

@@ -64,7 +64,7 @@ final class Pinning {
             hub.awaitSites(trips, () -> hub.holders().unheardAmong(versions.keySet()));
             return pinAgain(versions);
         }
-        hub.awaitAnnouncements(submission.sites());
+        hub.awaitAnnouncements(submission.choice());
         Set<SiteId> asked = holders();
         CompletableFuture<Void> othersHeard = CompletableFuture.allOf(hub.members().stream()
                 .filter(member -> submission.includes(member.site()) && !asked.contains(member.site()))
@@ -112,7 +112,7 @@ final class Pinning {
     }
 
     private Set<SiteId> holders() throws InterruptedException {
-        hub.awaitSites(trips, () -> hub.holders().inDoubt(submission.sites(), datasets, leftOut));
+        hub.awaitSites(trips, () -> hub.holders().inDoubt(submission.choice(), datasets, leftOut));
         return hub.members().stream()
                 .filter(member -> submission.includes(member.site()) && member.holdsAnyOf(datasets))
                 .map(Member::site)

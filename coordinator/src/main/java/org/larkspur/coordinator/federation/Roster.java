@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
+import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.link.AwakeClock;
@@ -63,19 +64,18 @@ final class Roster {
         }
     }
 
-    /** All of them, if none is named. */
-    Stream<Member> among(Set<SiteId> named) {
-        return all().stream().filter(member -> named.isEmpty() || named.contains(member.site()));
+    Stream<Member> among(SiteChoice choice) {
+        return all().stream().filter(member -> choice.includes(member.site()));
     }
 
-    List<Announcement> announcements(Set<SiteId> named) {
-        return among(named)
+    List<Announcement> announcements(SiteChoice choice) {
+        return among(choice)
                 .flatMap(member -> member.announcement().stream())
-                .map(told -> told.among(site -> named.isEmpty() ? members.containsKey(site) : named.contains(site)))
+                .map(told -> told.among(site -> choice.includes(site) && members.containsKey(site)))
                 .toList();
     }
 
-    Stream<Member> unheard(Set<SiteId> named) {
-        return among(named).filter(member -> member.announcement().isEmpty());
+    Stream<Member> unheard(SiteChoice choice) {
+        return among(choice).filter(member -> member.announcement().isEmpty());
     }
 }

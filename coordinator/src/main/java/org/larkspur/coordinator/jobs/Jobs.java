@@ -12,6 +12,7 @@ import java.util.function.Function;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Repeat;
+import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AnalystId;
@@ -146,7 +147,7 @@ public final class Jobs implements Leadership, AutoCloseable {
         } catch (LarkspurException refusal) {
             // A deposed leader's catalog may lack what the script reads.
             leading.leaderTerm().confirm();
-            throw request.submission().sites().isEmpty() ? refusal : amongNamedSites(refusal);
+            throw request.submission().choice().equals(SiteChoice.ALL) ? refusal : amongNamedSites(refusal);
         }
     }
 
@@ -157,7 +158,7 @@ public final class Jobs implements Leadership, AutoCloseable {
             cause =
                     "A partner's dataset has every lender's borrowers, so a job that joins it can leave out no lender. Otherwise: ";
         } else if (refusal.getMessage().startsWith(Catalog.NO_SUCH_DATASET)) {
-            cause = "The job sees only the sites that it names, so name those that hold it too. ";
+            cause = "The job sees only the sites that it has chosen, so include those that hold it. ";
         } else {
             return refusal;
         }
@@ -252,7 +253,7 @@ public final class Jobs implements Leadership, AutoCloseable {
         Submission first = accepted.submission();
         String script = request.submission().script();
         if (Procedures.isEditionOf(first.script(), script)) {
-            first = new Submission(first.analyst(), script, first.args(), first.sites(), first.repeats());
+            first = new Submission(first.analyst(), script, first.args(), first.choice(), first.repeats());
         }
         if (!first.equals(request.submission())) {
             throw new RequestIdReused(earlier.id(), difference(first, request.submission()));

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.JobId;
@@ -38,9 +39,9 @@ final class OutageWatch {
     /** The datasets of a job's attempt, which may be more than its script was expected to read, and the sites that it has pinned, if any. */
     record Known(Set<DatasetName> datasets, Set<SiteId> pinned) {}
 
-    private record Need(Set<SiteId> named, Set<DatasetName> datasets, boolean isRepeat) {
+    private record Need(SiteChoice choice, Set<DatasetName> datasets, boolean isRepeat) {
         Need given(Known known) {
-            return new Need(known.pinned.isEmpty() ? named : known.pinned, known.datasets, isRepeat);
+            return new Need(known.pinned.isEmpty() ? choice : SiteChoice.only(known.pinned), known.datasets, isRepeat);
         }
     }
 
@@ -73,7 +74,7 @@ final class OutageWatch {
                     needs.put(job, needOf(documents.request(job).submission()));
                 }
                 Need now = known.apply(job).map(needs.get(job)::given).orElse(needs.get(job));
-                found.put(job, asked.computeIfAbsent(now, need -> engine.availability(need.named, need.datasets)));
+                found.put(job, asked.computeIfAbsent(now, need -> engine.availability(need.choice, need.datasets)));
             } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError e) {
                 LOG.debug("job {}: its sites are not known, so it waits its usual turn", job, e);
             }
@@ -85,8 +86,8 @@ final class OutageWatch {
     private Need needOf(Submission job) {
         Set<DatasetName> datasets = job.repeatedDatasets().orElseGet(() -> engine.datasets(job));
         return job.repeats() == null
-                ? new Need(job.sites(), datasets, false)
-                : new Need(sitesOf(job.repeats().versions()), datasets, true);
+                ? new Need(job.choice(), datasets, false)
+                : new Need(SiteChoice.only(sitesOf(job.repeats().versions())), datasets, true);
     }
 
     static Set<SiteId> sitesOf(Map<String, String> versions) {
@@ -101,7 +102,7 @@ final class OutageWatch {
                 .collect(Collectors.groupingBy(needs::get))
                 .forEach((need, alike) -> {
                     try {
-                        engine.requireSites(need.named, need.datasets);
+                        engine.requireSites(need.choice, need.datasets);
                     } catch (LarkspurException lost) {
                         failures.computeIfAbsent(JobError.of(lost), _ -> new ArrayList<>())
                                 .addAll(alike);

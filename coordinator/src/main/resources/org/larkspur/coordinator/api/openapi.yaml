@@ -231,6 +231,10 @@ paths:
           in: query
           description: Shows it as a job that names these sites sees it.
           schema: {type: array, items: {type: string}}
+        - name: without
+          in: query
+          description: Shows it as a job that leaves out these sites sees it.
+          schema: {type: array, items: {type: string}}
       responses:
         "200":
           description: Every dataset, as its sites last announced it.
@@ -405,6 +409,11 @@ components:
                 maxLength: 256
               sites:
                 description: The job uses only these sites' rows, and needs no other site.
+                type: [array, "null"]
+                minItems: 1
+                items: {type: string}
+              without:
+                description: The job uses all sites' rows but these. It cannot be given with `sites`.
                 type: [array, "null"]
                 minItems: 1
                 items: {type: string}
@@ -593,6 +602,7 @@ components:
         script: {type: string}
         args: {type: object}
         sites: {type: array, items: {type: string}}
+        without: {type: array, items: {type: string}}
         tolerance: {type: number}
 
     Plan:

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.larkspur.algebra.Repeat;
+import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
@@ -356,7 +356,7 @@ class JobLimitsTest {
                                     new AnalystId("ada"),
                                     "hold",
                                     new TreeMap<>(Map.of("remote", 1L)),
-                                    new TreeSet<>(),
+                                    SiteChoice.ALL,
                                     first),
                             RunOptions.DEFAULT),
                     null);
