@@ -32,6 +32,11 @@ def _loans() -> pd.DataFrame:
         **{f"off{digits}": gross + y / 10**digits for digits in OFFSETS},
         term=random.choice(["long", "short"], ROWS),
         **{f"some_{name}": loans[name].mask(row % 5 == 0) for name in ("gross", "net", "interest")},
+        **{f"part_{name}": loans[name].mask(y * (row % 2) == 1) for name in ("net", "interest")},
+        part_sum=(net + interest) / np.where(y * (row % 2) == 1, np.nan, 1),
+        nudged=np.where(y == 1, np.nextafter(gross, np.inf), gross),
+        opened=1.7e9 + 1e6 * x,
+        closed=1.7e9 + 1e6 * x + y * 2.0**-22,
         one=1,
         twice=2 * net,
         monthly=gross / 12,
@@ -87,6 +92,13 @@ def test_a_total_that_is_a_little_off_is_solved_as_it_stands_or_refused(client, 
     assert_ridge_is_exact(client, columns, "t", tolerance=1e-4)
 
 
+@pytest.mark.parametrize("kind", [Ridge, LogisticRegression])
+@pytest.mark.parametrize("columns", [["opened", "closed"], ["nudged", "net", "interest"]], ids=["times", "a total"])
+def test_a_last_place_that_tells_of_the_label_is_not_taken_for_rounding(client, kind, columns):
+    with pytest.raises(errors.NumericallyUnstable):
+        kind(client=client).fit("loans", "y", columns)
+
+
 @BOTH_METHODS
 def test_a_large_intercept_does_not_hide_the_error_of_the_slopes(client, weight):
     with suppress(errors.NumericallyUnstable):
@@ -139,9 +151,13 @@ def test_columns_that_depend_exactly_share_their_slopes(client, kind, column):
     assert norm(model.coef_ - shortest @ w[:-1]) < 1e-9 * norm(model.coef_)
 
 
-def test_a_total_that_is_missing_with_its_parts_can_be_cross_validated(client):
+@pytest.mark.parametrize(
+    "columns",
+    [["some_gross", "some_net", "some_interest"], ["part_sum", "part_net", "part_interest"]],
+    ids=["in cents", "computed, with gaps that tell of the label"],
+)
+def test_a_total_that_is_missing_with_its_parts_can_be_cross_validated(client, columns):
     """Each fold's job fills the gaps with means of its own, which are rounded."""
-    columns = ["some_gross", "some_net", "some_interest"]
     found = larkspur.cross_validate(LogisticRegression(impute="mean", client=client), "loans", "y", columns, cv=5)
     for model in found.estimators:
         total, *parts = model.summary().coefficient[columns]

@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
 import java.io.IOException;
@@ -18,7 +19,6 @@ import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.recovery.RecoveryLog;
-import org.larkspur.testing.KnownIssue;
 
 /** The library's ridge on two times since 1970, which use nearly all the digits of a double. */
 class WholeRelationsTest {
@@ -28,9 +28,18 @@ class WholeRelationsTest {
     }
 
     @Test
-    @KnownIssue(value = "K19: a difference of a few last places is taken for rounding", symptom = "to be between")
     void norAreTimesInSecondsThatDifferByAMicrosecond() throws IOException, InterruptedException {
         assertFollowsTheDelayOrIsRefused(1e-6);
+    }
+
+    @Test
+    void aDifferenceOfOneLastPlaceIsNoRoundingIfItForetellsTheLabel() {
+        assertThatThrownBy(() -> slopes(1e-6, Math.ulp(1.7e9), 1)).hasMessageContaining("do not determine");
+    }
+
+    @Test
+    void aMicrosecondIsNoRoundingEvenIfItForetellsNothing() {
+        assertThatThrownBy(() -> slopes(1e-6, 1e-6, 0)).hasMessageContaining("rounding alone");
     }
 
     /** The label is larger by 1 in the delayed rows, which the slopes of exact arithmetic show. */
@@ -38,7 +47,7 @@ class WholeRelationsTest {
         double pull = MemoryConsortium.ROWS / 4.0 * microsecond;
         double expected = pull / (pull * microsecond + 2);
         try {
-            assertThat(slopes(microsecond, 1).get(1, 0) / expected).isBetween(0.8, 1.2);
+            assertThat(slopes(microsecond, microsecond, 1).get(1, 0) / expected).isBetween(0.8, 1.2);
         } catch (LarkspurException refusal) {
             assertThat(refusal.code()).isEqualTo(ErrorCode.NUMERICALLY_UNSTABLE);
         }
@@ -46,11 +55,12 @@ class WholeRelationsTest {
 
     @Test
     void equalTimesShareTheirSlope() throws IOException, InterruptedException {
-        Matrix slopes = slopes(1, 0);
+        Matrix slopes = slopes(1, 0, 1);
         assertThat(slopes.get(0, 0) / slopes.get(1, 0)).isBetween(1 - 1e-9, 1 + 1e-9);
     }
 
-    private static Matrix slopes(double microsecond, int delay) throws IOException, InterruptedException {
+    private static Matrix slopes(double microsecond, double delay, int effect)
+            throws IOException, InterruptedException {
         Random random = new Random(1);
         double[] days = random.doubles(MemoryConsortium.ROWS).toArray();
         MemoryConsortium consortium = new MemoryConsortium()
@@ -59,8 +69,8 @@ class WholeRelationsTest {
                         table(
                                 2,
                                 (row, col) ->
-                                        microsecond * (Math.rint(1.7e15 + 1e13 * days[row]) + col * delay * (row % 2))))
-                .atLenders("Y", table(1, (row, _) -> row % 2 + days[row] + random.nextGaussian()));
+                                        microsecond * Math.rint(1.7e15 + 1e13 * days[row]) + col * delay * (row % 2)))
+                .atLenders("Y", table(1, (row, _) -> effect * (row % 2) + days[row] + random.nextGaussian()));
         try (InputStream glm = Matrix.class.getResourceAsStream("library/parts/glm.dml");
                 RecoveryLog log = new RecoveryLog()) {
             Submission ridge = new Submission(
