@@ -1028,3 +1028,4 @@ One entry for each bug, under its id.
 - [5320](5320-a-second-reading-of-holders-ids-and-pairs.md) A second reading of the holders' lists, the ledger's id, and the part rule's shortcuts
 - [6100](6100-stored-amounts-keep-their-first-currency.md) Stored amounts keep their first currency
 - [6200](6200-a-job-says-whom-it-leaves-out.md) A job says whom it leaves out
+- [6300](6300-K19-a-remainder-must-be-rounding-and-say-nothing.md) K19: a remainder must be rounding, and say nothing of the label
