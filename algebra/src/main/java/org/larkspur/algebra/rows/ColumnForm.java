@@ -35,7 +35,7 @@ record ColumnForm(CellTerm curve, Bounds inner, Affine affine, CellTerm bare, Bo
 
         Affine less(double constant) {
             double more = constant / scale;
-            boolean unrounded = shift == 0 && Math.abs(scale) == Math.scalb(1.0, Math.getExponent(scale));
+            boolean unrounded = shift == 0 && scalesExactly();
             boolean exact = unrounded && more * scale == constant && Math.abs(more) <= SafeRange.LARGEST;
             return constant == 0 ? this : exact ? new Affine(more, scale) : null;
         }
@@ -45,6 +45,10 @@ record ColumnForm(CellTerm curve, Bounds inner, Affine affine, CellTerm bare, Bo
             boolean back =
                     Math.abs(scale) < Math.min(1, Math.abs(next)) || Math.abs(scale) > Math.max(1, Math.abs(next));
             return !back && next != 0 && SafeRange.contains(next) ? new Affine(shift, next) : null;
+        }
+
+        boolean scalesExactly() {
+            return Math.abs(scale) == Math.scalb(1.0, Math.getExponent(scale));
         }
 
         Affine negated() {
@@ -135,7 +139,7 @@ record ColumnForm(CellTerm curve, Bounds inner, Affine affine, CellTerm bare, Bo
         double x = cell / affine.scale + affine.shift;
         double back = (x - affine.shift) * affine.scale;
         boolean near =
-                cell != 0 && Double.isFinite(cell) && Math.abs(back - cell) <= MOST_PLACES_MOVED * Math.ulp(cell);
+                !affine.scalesExactly() && cell != 0 && Double.isFinite(cell) && Math.abs(back - cell) <= MOST_PLACES_MOVED * Math.ulp(cell);
         if (cell == outer.fill) {
             return inner.fill;
         } else if (Double.isFinite(cell) && outer.low != outer.high && (cell == outer.low || cell == outer.high)) {

@@ -143,6 +143,19 @@ public final class RowPanel implements AutoCloseable {
         MemorySegment.copy(values, from, cells, CELL, offsetOf(row), cols);
     }
 
+    /** Writes all the values to a row, from a column on. */
+    public void copyCells(double[] values, int row, int firstCol) {
+        MemorySegment.copy(values, 0, cells, CELL, offsetOf(row) + (long) firstCol * Double.BYTES, values.length);
+    }
+
+    public void square(int row) {
+        MemorySegment window = window(row, 0);
+        for (int col = 0; col < cols; col += Lanes.LANES) {
+            DoubleVector x = Lanes.load(window, col);
+            x.mul(x).intoMemorySegment(window, (long) (col & (MOST_COLUMNS - 1)) * Double.BYTES, ByteOrder.LITTLE_ENDIAN);
+        }
+    }
+
     public double get(int row, int col) {
         return cells.get(CELL, offsetOf(row) + (long) col * Double.BYTES);
     }

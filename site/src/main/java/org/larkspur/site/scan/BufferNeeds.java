@@ -1,5 +1,6 @@
 package org.larkspur.site.scan;
 
+import org.larkspur.kernels.scan.ColumnPreparer;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -21,6 +22,7 @@ public final class BufferNeeds {
 
     private final Set<DerivedTable> derived = new HashSet<>();
     private int derivedCols;
+    private int preparedCols;
     private int scratchCols;
 
     /** No less than a {@link RowCursor} on these expressions holds. */
@@ -36,7 +38,17 @@ public final class BufferNeeds {
                 .distinct()
                 .mapToLong(node -> blockBytes(node.cols()) + (widestFactor > 0 ? panelBytes(node.cols()) : 0))
                 .sum();
-        return blockBytes(1) + stored + (TileCache.DERIVED_PANELS + 1) * panelBytes(widestFactor);
+        int widestCurves = nodes.stream()
+                .filter(node -> node.op() instanceof RowOp.Source)
+                .mapToInt(RowExpr::cols)
+                .filter(cols -> cols <= PreparedLayout.MOST_COMPUTED_IN_VAIN * widestFactor)
+                .reduce(widestFactor, Math::max);
+        long prepared = widestFactor > 0 ? panelBytes(widestFactor + ColumnPreparer.OVERRUN) : 0;
+        return blockBytes(1)
+                + stored
+                + TileCache.DERIVED_PANELS * panelBytes(widestCurves)
+                + prepared
+                + panelBytes(widestFactor);
     }
 
     void read(Table table) {
@@ -46,7 +58,7 @@ public final class BufferNeeds {
     void add(Operand operand) {
         switch (operand) {
             case Operand.Gathered gathered -> read(gathered.table());
-            case Operand.Derived whole -> tables.addAll(whole.table().tables().values());
+            case Operand.Prepared some -> add(some.table());
             case Operand.Computed _ -> {}
         }
     }
@@ -62,11 +74,18 @@ public final class BufferNeeds {
                 read(table);
                 widthsWithPanels.add(table.cols());
             }
-            case DerivedTable table -> {
-                tables.addAll(table.tables().values());
-                derived.add(table);
-                derivedCols = Math.max(derivedCols, table.cols());
+            case PreparedTable table -> {
+                addCurvesOf(table);
+                preparedCols = Math.max(preparedCols, table.cols());
             }
+        }
+    }
+
+    void addCurvesOf(PreparedTable table) {
+        for (DerivedTable curves : table.curves()) {
+            tables.addAll(curves.tables().values());
+            derived.add(curves);
+            derivedCols = Math.max(derivedCols, curves.cols());
         }
     }
 
@@ -80,11 +99,12 @@ public final class BufferNeeds {
         widthsWithPanels.addAll(other.widthsWithPanels);
         other.derived.stream().limit(TileCache.DERIVED_PANELS).forEach(derived::add);
         derivedCols = Math.max(derivedCols, other.derivedCols);
+        preparedCols = Math.max(preparedCols, other.preparedCols);
         copy(other.scratchCols);
     }
 
     public long bytes() {
-        long bytes = derivedPanels() * bytesOfADerivedPanel() + scratchBytes();
+        long bytes = derivedPanels() * bytesOfADerivedPanel() + preparedBytes() + scratchBytes();
         for (Table table : tables) {
             bytes += blockBytes(table.cols()) + (hasPanel(table.cols()) ? panelBytes(table.cols()) : 0);
         }
@@ -106,6 +126,10 @@ public final class BufferNeeds {
 
     long bytesOfADerivedPanel() {
         return panelBytes(derivedCols);
+    }
+
+    long preparedBytes() {
+        return panelBytes(preparedCols);
     }
 
     long scratchBytes() {

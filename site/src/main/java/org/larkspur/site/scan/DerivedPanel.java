@@ -12,7 +12,6 @@ final class DerivedPanel implements AutoCloseable {
     private final int[] missing = new int[Tile.ROWS];
     private DerivedTable table;
     private DerivedTable.Reader reader;
-    private boolean inSafeRange;
 
     boolean holds(DerivedTable other) {
         return other == table || other.equals(table);
@@ -36,7 +35,6 @@ final class DerivedPanel implements AutoCloseable {
     /** For a new tile. */
     void clear() {
         Arrays.fill(loaded, 0);
-        inSafeRange = true;
     }
 
     /** So that it keeps no version of the data alive. */
@@ -52,17 +50,11 @@ final class DerivedPanel implements AutoCloseable {
         for (int from = 0; from < count; from += table.rowsAtOnce()) {
             int rows = Math.min(table.rowsAtOnce(), count - from);
             double[] values = reader.rows(cache::rows, missing, from, rows);
-            inSafeRange &= VectorFunctions.allZeroOrWithin(values, rows * cols, SafeRange.SMALLEST, SafeRange.LARGEST);
             for (int row = 0; row < rows; row++) {
                 panel.copyRow(values, row * cols, missing[from + row]);
             }
         }
         return panel;
-    }
-
-    /** Whether all the cells so far are. */
-    boolean inSafeRange() {
-        return inSafeRange;
     }
 
     @Override

@@ -1,5 +1,8 @@
 package org.larkspur.site.scan;
 
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.rows.Perturbation;
+import org.larkspur.kernels.scan.RowNoise;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,22 +19,21 @@ import org.larkspur.site.store.Table;
  * The values of a {@link RowFormula} on one version of the data. They are never stored: a thread computes a tile's rows
  * once, for all the consumers that need them ({@code journal/0241}).
  */
-public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) implements PanelSource {
+public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) {
     /** What a cell of element-wise work costs, in the flops of a stacked product. */
     private static final int FLOPS_PER_CELL = 3;
 
     /** Empty unless the expression has a {@link RowFormula}. */
     public static Optional<DerivedTable> of(RowExpr expr, Request request) {
-        return RowFormula.of(expr).map(formula -> of(formula, expr, request));
+        return RowFormula.of(expr).map(formula -> of(formula, expr, request::table));
     }
 
-    static DerivedTable of(RowFormula formula, RowExpr expr, Request request) {
+    static DerivedTable of(RowFormula formula, RowExpr expr, Function<DatasetName, Table> stored) {
         Map<DatasetName, Table> tables = new HashMap<>();
-        expr.datasets().forEach(dataset -> tables.put(dataset, request.table(dataset)));
+        expr.datasets().forEach(dataset -> tables.put(dataset, stored.apply(dataset)));
         return new DerivedTable(formula, tables);
     }
 
-    @Override
     public int cols() {
         return formula.cols();
     }
@@ -56,6 +58,8 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) i
         private final double[][] registers = new double[code.length][];
         private final Table[] sources = new Table[code.length];
 
+        private final RowNoise noise = new RowNoise();
+
         public Reader() {
             Arrays.setAll(
                     registers,
@@ -63,10 +67,6 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) i
                             ? fill.register()
                             : new double[Lanes.padded(rowsAtOnce() * code[i].cols())]);
             Arrays.setAll(sources, i -> code[i] instanceof Instruction.Read read ? tables.get(read.dataset()) : null);
-        }
-
-        boolean reads(DerivedTable table) {
-            return DerivedTable.this.equals(table);
         }
 
         /** The tile's i-th row, at the start of an array that is for reading only, until the next call. */
@@ -86,6 +86,8 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) i
                     case Instruction.Fill _ -> {}
                     case Instruction.Unary step ->
                         VectorFunctions.map(step.function(), registers[step.in()], out, count * step.cols());
+                    case Instruction.Perturbed(int cols, UnaryOp function, Perturbation how, int in) ->
+                        noise.function(how, VectorFunctions::map, function, registers[in], out, count * cols);
                     case Instruction.Binary step ->
                         VectorFunctions.zip(
                                 step.function(),

@@ -73,7 +73,6 @@ final class ExactSum implements Summation {
     public long bytesPerAccumulator() {
         return CellEvidence.mostBytes(rules) * cells.length
                 + Variety.mostBytes(rules) * judgedColumns()
-                + wide.bytesOfColumns()
                 + 3L * Tile.ROWS * Double.BYTES;
     }
 
@@ -81,6 +80,11 @@ final class ExactSum implements Summation {
     public void addTo(BufferNeeds footprint) {
         footprint.add(wide);
         footprint.add(narrow);
+    }
+
+    @Override
+    public List<PreparedTable> preparedTables() {
+        return wide instanceof Operand.Prepared some ? List.of(some.table()) : List.of();
     }
 
     @Override

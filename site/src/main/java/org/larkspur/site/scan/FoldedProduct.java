@@ -9,8 +9,7 @@ import org.larkspur.kernels.scan.VectorFunctions;
 /**
  * A {@link FoldedView} times one column of a factor: weights for the panel's raw cells, and an offset for the shifts.
  * A score from which the offset has cancelled more than three digits is computed again, shifting each cell first as the
- * script does. On standardized data that is a few rows in a thousand. So are all the scores of a computed tile with a
- * cell that is missing or outside the safe range, which a weight of zero or a folded scale would treat otherwise.
+ * script does. On standardized data that is a few rows in a thousand.
  */
 final class FoldedProduct {
     private static final double MOST_CANCELLATION = 1 << 10;
@@ -22,9 +21,6 @@ final class FoldedProduct {
     private final double[] coefficients;
     private final double[] weights;
     private final double offset;
-
-    /** The source, if it is computed and the view changes it. No statistics then vouch for its cells. */
-    private final DerivedTable derived;
 
     private final double leastAccurateScore;
 
@@ -52,11 +48,6 @@ final class FoldedProduct {
             }
         }
         offset = offsets.value();
-        derived = folded.source() instanceof DerivedTable table
-                        && folded.asWritten() instanceof Operand.Derived whole
-                        && !whole.table().equals(table)
-                ? table
-                : null;
         boolean mayUnderflow = view.rescaled() && Arrays.stream(weights).anyMatch(weight -> weight != 0);
         leastAccurateScore = Math.max(largestShift / MOST_CANCELLATION, mayUnderflow ? SMALLEST_SCORE : 0);
     }
@@ -71,10 +62,9 @@ final class FoldedProduct {
         if (offset != 0) {
             VectorFunctions.shift(scores, offset, scores, tile.count());
         }
-        boolean unsafe = derived != null && !tile.inSafeRange(derived);
         // Fused multiply-adds can make an infinity of terms that overflow both ways, where the script has NaN.
         for (int i = 0; i < tile.count(); i++) {
-            i = unsafe ? i : VectorFunctions.nextOutside(scores, i, tile.count(), leastAccurateScore);
+            i = VectorFunctions.nextOutside(scores, i, tile.count(), leastAccurateScore);
             if (i < tile.count()) {
                 scores[i] = folded.asWritten().times(tile, i, coefficients);
             }

@@ -40,17 +40,10 @@ record FoldedView(
     /** A column with fewer cells than this share that are not zero is expected to have zeros in every cohort. */
     private static final double DENSE_SHARE = 0.9;
 
-    /** A base is not shared if it has more than so many times the columns that are wanted of it. */
-    private static final int MOST_COMPUTED_IN_VAIN = 4;
-
     /** The columns of a view that can be folded together, ascending. */
     static int[] foldableColumns(ColumnView view, Table table) {
         PanelLayout layout = PanelLayout.of(table);
-        return foldableColumns(view, table.cols(), (col, shift) -> accurate(layout, col, shift));
-    }
-
-    private static int[] foldableColumns(ColumnView view, int cols, BiPredicate<Integer, Double> accurate) {
-        int[] firstUse = new int[cols];
+        int[] firstUse = new int[table.cols()];
         Arrays.fill(firstUse, -1);
         int[] foldable = new int[view.cols()];
         int count = 0;
@@ -60,7 +53,7 @@ record FoldedView(
                 if (Double.isFinite(view.scales()[column])) {
                     foldable[count++] = column;
                 }
-            } else if (accurate.test(col, view.shifts()[column])
+            } else if (accurate(layout, col, view.shifts()[column])
                     && (firstUse[col] < 0 || view.shifts()[firstUse[col]] == view.shifts()[column])) {
                 firstUse[col] = column;
                 foldable[count++] = column;
@@ -82,19 +75,19 @@ record FoldedView(
         return of(new PanelSource.Stored(table), view, layout.rawShifts(), dense, new Operand.Gathered(table, view));
     }
 
-    /** On the {@link DerivedTable} that the most other jobs are likely to share. Empty if the expression has none. */
-    static Optional<FoldedView> ofComputed(RowExpr expr, Request request) {
-        return DerivedTable.of(expr, request).map(whole -> {
-            ComputedView innermost = ComputedView.of(expr);
-            Optional<DerivedTable> base = DerivedTable.of(innermost.base(), request)
-                    .filter(table -> table.cols() <= MOST_COMPUTED_IN_VAIN * expr.cols())
-                    .filter(table ->
-                            foldableColumns(innermost.view(), table.cols(), (_, _) -> true).length == expr.cols());
-            DerivedTable source = base.orElse(whole);
-            ColumnView view = (base.isPresent() ? innermost : ComputedView.ofItself(expr)).view();
-            double[] noPivots = new double[RowPanel.strideFor(source.cols())];
-            return of(source, view, noPivots, _ -> true, new Operand.Derived(expr, whole));
-        });
+    /** A prepared panel holds the columns' own cells, so nothing is left to fold. */
+    static FoldedView of(PreparedTable table) {
+        PreparedLayout layout = table.layout();
+        int[] columns = layout.places().clone();
+        double[] scales = new double[columns.length];
+        for (int column = 0; column < columns.length; column++) {
+            double value = layout.isConstant(column) ? layout.constant(column) : 1;
+            scales[column] = table.squared() ? value * value : value;
+            columns[column] = layout.isConstant(column) ? ColumnView.CONSTANT : columns[column];
+        }
+        ColumnView view = new ColumnView(Optional.empty(), columns, new double[columns.length], scales, true, false);
+        double[] noPivots = new double[RowPanel.strideFor(table.cols())];
+        return of(table, view, noPivots, _ -> true, new Operand.Prepared(table, layout.places()));
     }
 
     private static FoldedView of(

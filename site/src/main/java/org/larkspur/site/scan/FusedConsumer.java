@@ -1,5 +1,6 @@
 package org.larkspur.site.scan;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -18,7 +19,7 @@ final class FusedConsumer implements Shardable<FusedConsumer.Found> {
     private final RowProgram program;
     private final List<Summation> sums;
     private final Plan plan;
-    private final SequencedSet<DerivedTable> derived;
+    private final SequencedSet<PreparedTable> prepared;
 
     record Found(List<Summation.Findings> sums, FilterTallies filters) {}
 
@@ -39,8 +40,8 @@ final class FusedConsumer implements Shardable<FusedConsumer.Found> {
                 .toList();
         this.program = RowProgram.compile(request, cohort, roots, operands, compared);
         this.sums = sums;
-        this.derived = new LinkedHashSet<>(program.derivedTables());
-        sums.forEach(sum -> sum.derivedTable().ifPresent(derived::add));
+        this.prepared = new LinkedHashSet<>(program.preparedTables());
+        sums.forEach(sum -> prepared.addAll(sum.preparedTables()));
         this.plan = new Plan(cohort, sums, operands);
     }
 
@@ -52,12 +53,17 @@ final class FusedConsumer implements Shardable<FusedConsumer.Found> {
     public long flopsPerRow() {
         return program.flopsPerRow()
                 + sums.stream().mapToLong(Summation::flopsPerRow).sum()
-                + derived.stream().mapToLong(DerivedTable::flopsPerRow).sum();
+                + prepared.stream().mapToLong(PreparedTable::flopsPerRow).sum()
+                + curves().distinct().mapToLong(DerivedTable::flopsPerRow).sum();
+    }
+
+    private Stream<DerivedTable> curves() {
+        return prepared.stream().flatMap(table -> table.curves().stream());
     }
 
     @Override
     public Optional<DerivedTable> derivedTable() {
-        return derived.stream().findFirst();
+        return curves().findFirst();
     }
 
     @Override

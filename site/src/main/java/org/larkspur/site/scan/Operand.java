@@ -1,5 +1,6 @@
 package org.larkspur.site.scan;
 
+import org.larkspur.kernels.scan.RowPanel;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -37,11 +38,6 @@ sealed interface Operand {
 
     /** Likewise, but a column at a time, which mostly needs room for one column only. */
     Columns bindColumns(RowProgram.Frame frame);
-
-    /** The heap that {@link #bindColumns} takes beyond that. */
-    default long bytesOfColumns() {
-        return 0;
-    }
 
     interface Columns {
         /** The array is good until the next call. */
@@ -185,37 +181,39 @@ sealed interface Operand {
         }
     }
 
-    record Derived(RowExpr expr, DerivedTable table) implements Direct {
+    /** @param places where its columns lie in the table's panel */
+    record Prepared(PreparedTable table, int[] places) implements Direct {
         @Override
         public int cols() {
-            return expr.cols();
+            return places.length;
         }
 
         @Override
-        public Derived select(int[] chosen) {
-            RowExpr some = expr.select(chosen);
-            return new Derived(
-                    some, new DerivedTable(RowFormula.ofAnyWidth(some).orElseThrow(), table.tables()));
+        public Prepared select(int[] chosen) {
+            return new Prepared(table, Arrays.stream(chosen).map(col -> places[col]).toArray());
         }
 
         @Override
         public double times(Tile tile, int i, double[] weights) {
-            double[] cells = tile.readerOf(table).row(tile, i);
+            RowPanel panel = tile.panel(table);
             double score = 0;
             for (int column = 0; column < weights.length; column++) {
-                score += cells[column] * weights[column];
+                score += panel.get(tile.panelRows().list()[i], places[column]) * weights[column];
             }
             return score;
         }
 
         @Override
-        public long bytesOfColumns() {
-            return table.bytesPerReader() + (long) Double.BYTES * Tile.ROWS * cols();
-        }
-
-        @Override
         public Columns bindColumns(RowProgram.Frame frame) {
-            return new DerivedColumns(table);
+            double[] column = new double[Tile.ROWS];
+            return (tile, col) -> {
+                RowPanel panel = tile.panel(table);
+                int[] rows = tile.panelRows().list();
+                for (int i = 0; i < tile.count(); i++) {
+                    column[i] = panel.get(rows[i], places[col]);
+                }
+                return column;
+            };
         }
 
         @Override

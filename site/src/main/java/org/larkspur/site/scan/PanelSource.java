@@ -3,7 +3,7 @@ package org.larkspur.site.scan;
 import org.larkspur.site.store.Table;
 
 /** What fills a tile's panel. The products of all consumers with equal sources are stacked. */
-sealed interface PanelSource permits PanelSource.Stored, DerivedTable {
+sealed interface PanelSource permits PanelSource.Stored, PreparedTable {
     int cols();
 
     record Stored(Table table) implements PanelSource {

@@ -28,18 +28,40 @@ record PathRows(List<PathRows.Part> parts, RowExpr label, RowExpr weight, RowExp
     /** What it costs to pack a cell and to bound its terms, in the flops of a product. */
     private static final int FLOPS_PER_CELL = 16;
 
-    /**
-     * Some columns, which go to the places from {@code first} on.
-     *
-     * @param targets where each vector of them lies in a batch's first row
-     */
-    record Part(WideSide side, ColumnPacker packer, int first, int[] targets) {
-        Part(WideSide side, ColumnPacker packer, int first) {
-            this(side, packer, first, PathBatch.indicesOfVectors(first, packer.width()));
+    /** Some columns, which go to the places from {@code first} on. */
+    sealed interface Part {
+        WideSide side();
+
+        int first();
+
+        int width();
+
+        int placeOf(int column);
+    }
+
+    /** @param targets where each vector of them lies in a batch's first row */
+    record Packed(WideSide side, ColumnPacker packer, int first, int[] targets) implements Part {
+        @Override
+        public int width() {
+            return packer.width();
         }
 
-        int placeOf(int column) {
+        @Override
+        public int placeOf(int column) {
             return first + packer.placeOf(column);
+        }
+    }
+
+    /** They go straight from their curves to the batch, which takes a row that lies in one strip. */
+    record Prepared(WideSide side, PreparedTable table, int first) implements Part {
+        @Override
+        public int width() {
+            return table.layout().width();
+        }
+
+        @Override
+        public int placeOf(int column) {
+            return first + table.layout().places()[column];
         }
     }
 
@@ -69,16 +91,24 @@ record PathRows(List<PathRows.Part> parts, RowExpr label, RowExpr weight, RowExp
     }
 
     private static Part append(List<Part> parts, WideSide side) {
-        PanelColumns columns = side.columns();
-        parts.add(new Part(
-                side, new ColumnPacker(columns.positions(), columns.scales(), columns.shifts()), widthOf(parts)));
+        int first = widthOf(parts);
+        if (side instanceof WideSide.Folded(FoldedView view)
+                && view.source() instanceof PreparedTable table
+                && !table.squared()
+                && first + table.cols() <= PathBatch.STRIP) {
+            parts.add(new Prepared(side, table, first));
+        } else {
+            PanelColumns columns = side.columns();
+            ColumnPacker packer = new ColumnPacker(columns.positions(), columns.scales(), columns.shifts());
+            parts.add(new Packed(side, packer, first, PathBatch.indicesOfVectors(first, packer.width())));
+        }
         return parts.getLast();
     }
 
     private static int widthOf(List<Part> parts) {
         return parts.isEmpty()
                 ? 0
-                : parts.getLast().first() + parts.getLast().packer().width();
+                : parts.getLast().first() + parts.getLast().width();
     }
 
     private static void place(Part part, int[] at, int[] places) {
@@ -129,13 +159,16 @@ record PathRows(List<PathRows.Part> parts, RowExpr label, RowExpr weight, RowExp
     }
 
     void addTo(BufferNeeds footprint) {
-        parts.forEach(part -> part.side().addTo(footprint));
+        for (Part part : parts) {
+            switch (part) {
+                case Packed packed -> packed.side().addTo(footprint);
+                case Prepared prepared -> footprint.addCurvesOf(prepared.table());
+            }
+        }
     }
 
-    Optional<DerivedTable> derivedTable() {
-        return parts.stream()
-                .flatMap(part -> part.side().derivedTable().stream())
-                .findFirst();
+    List<PreparedTable> preparedTables() {
+        return parts.stream().flatMap(part -> part.side().preparedTables().stream()).toList();
     }
 
     /** One thread's batches, each of which it hands on when it is full. */
@@ -183,19 +216,14 @@ record PathRows(List<PathRows.Part> parts, RowExpr label, RowExpr weight, RowExp
         private void pack(Part part, Tile tile, double[] values, int from, int count) {
             double[] design = batch.design(count);
             int at = batch.rows() * PathBatch.STRIP;
-            if (part.side() instanceof WideSide.Folded(FoldedView view)) {
-                part.packer()
-                        .pack(
-                                tile.panel(view),
-                                tile.panelRows().list(),
-                                from,
-                                count,
-                                design,
-                                part.targets(),
-                                at,
-                                PathBatch.STRIP);
-            } else {
-                part.packer().pack(values, from, count, design, part.targets(), at, PathBatch.STRIP);
+            switch (part) {
+                case Prepared(WideSide _, PreparedTable table, int first) ->
+                    table.prepare(tile, from, count, design, at + first, PathBatch.STRIP);
+                case Packed(WideSide.Folded(FoldedView view), ColumnPacker packer, int _, int[] targets) ->
+                    packer.pack(
+                            tile.panel(view), tile.panelRows().list(), from, count, design, targets, at, PathBatch.STRIP);
+                case Packed packed ->
+                    packed.packer().pack(values, from, count, design, packed.targets(), at, PathBatch.STRIP);
             }
         }
 

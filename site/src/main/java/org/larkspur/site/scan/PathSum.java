@@ -42,8 +42,8 @@ abstract sealed class PathSum implements Summation {
     }
 
     @Override
-    public Optional<DerivedTable> derivedTable() {
-        return rows.derivedTable();
+    public List<PreparedTable> preparedTables() {
+        return rows.preparedTables();
     }
 
     @Override

@@ -45,7 +45,7 @@ final class RowCompiler {
     private final List<Step.Unbound> steps = new ArrayList<>();
     private final Map<Integer, Double> constants = new HashMap<>();
     private final Map<InnerFilter, List<FilterEvidence>> filters = new HashMap<>();
-    private final SequencedSet<DerivedTable> derived = new LinkedHashSet<>();
+    private final SequencedSet<PreparedTable> prepared = new LinkedHashSet<>();
     private final BufferNeeds footprint = new BufferNeeds();
     private long flops;
     private long bufferBytes;
@@ -70,7 +70,7 @@ final class RowCompiler {
         }
         int[] outputs = new int[roots.size()];
         Arrays.setAll(outputs, i -> registerOf.get(graph.of(roots.get(i))));
-        RowProgram.Code code = new RowProgram.Code(steps, registers, constants(), roots, outputs, derived, footprint);
+        RowProgram.Code code = new RowProgram.Code(steps, registers, constants(), roots, outputs, prepared, footprint);
         return new RowProgram(request, code, filters, flops, bytes(), sharedBytes);
     }
 
@@ -257,8 +257,8 @@ final class RowCompiler {
             PanelSource source = part.view().source();
             footprint.add(part.view());
             chargeProduct(source.cols(), part.at().length, factor);
-            if (source instanceof DerivedTable table) {
-                derived.add(table);
+            if (source instanceof PreparedTable table) {
+                prepared.add(table);
             }
             steps.add(ProductStep.stacked(part.view(), factor, part.at(), out, adds));
             adds = true;
@@ -267,7 +267,7 @@ final class RowCompiler {
             int cols = piece.operand().cols();
             int in = switch (piece.operand()) {
                 case Operand.Computed(RowExpr expr, Optional<Operand> _) -> registerOf.get(graph.of(expr));
-                case Operand.Derived _ -> throw new IllegalStateException("it is always folded");
+                case Operand.Prepared _ -> throw new IllegalStateException("it is always folded");
                 case Operand.Gathered(Table table, ColumnView view) -> {
                     int borrowed = registers.take(cols);
                     steps.add(r -> CellSteps.gather(table, view, r[borrowed]));

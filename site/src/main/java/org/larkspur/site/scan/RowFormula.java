@@ -1,5 +1,6 @@
 package org.larkspur.site.scan;
 
+import org.larkspur.algebra.rows.Perturbation;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
     /** As many short rows are taken at once as fill a register of this size, which keeps all in the first cache. */
     private static final int CELLS_AT_ONCE = 384;
 
-    private static final int MOST_COLUMNS = 1 << 11;
+    static final int MOST_COLUMNS = 1 << 11;
     private static final int MOST_INSTRUCTIONS = 96;
     private static final int MOST_CELLS_REMEMBERED = 1 << 20;
 
@@ -55,6 +56,8 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
         record Fill(int cols, double[] register) implements Instruction {}
 
         record Unary(int cols, UnaryOp function, int in) implements Instruction {}
+
+        record Perturbed(int cols, UnaryOp function, Perturbation how, int in) implements Instruction {}
 
         record Binary(int cols, BinaryOp function, int left, int right) implements Instruction {}
 
@@ -82,10 +85,11 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
 
     /** Empty if the expression is narrow, is very long, or needs more than the row's cells and constants. */
     static Optional<RowFormula> of(RowExpr expr) {
-        if (expr.cols() < FEWEST_COLUMNS || expr.cols() > MOST_COLUMNS) {
-            return Optional.empty();
-        }
-        return ofAnyWidth(expr);
+        return suitsWidth(expr) ? ofAnyWidth(expr) : Optional.empty();
+    }
+
+    static boolean suitsWidth(RowExpr expr) {
+        return expr.cols() >= FEWEST_COLUMNS && expr.cols() <= MOST_COLUMNS;
     }
 
     static Optional<RowFormula> ofAnyWidth(RowExpr expr) {
@@ -103,7 +107,7 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
                 || op instanceof RowOp.Constant
                 || op instanceof RowOp.Select
                 || op instanceof RowOp.Concat
-                || op instanceof RowOp.Unary
+                || op.unperturbed() instanceof RowOp.Unary
                 || op instanceof RowOp.Binary
                 || op instanceof RowOp.Choose;
     }
@@ -117,7 +121,7 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
     boolean isRepeatable() {
         return code.stream()
                 .noneMatch(
-                        step -> step instanceof Instruction.Unary unary && !VectorFunctions.isExact(unary.function()));
+                        step -> step instanceof Instruction.Perturbed || (step instanceof Instruction.Unary unary && !VectorFunctions.isExact(unary.function())));
     }
 
     @Override
@@ -213,6 +217,8 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
                     new Instruction.Read(
                             cols, source.dataset(), Runs.of(columns.stream().mapToInt(Column::index)));
                 case RowOp.Unary(UnaryOp function) -> new Instruction.Unary(cols, function, input(columns, 0));
+                case RowOp.Perturbed(RowOp.Unary(UnaryOp function), Perturbation how) ->
+                    new Instruction.Perturbed(cols, function, how, input(columns, 0));
                 case RowOp.Binary(BinaryOp function) -> binary(function, input(columns, 0), columns);
                 case RowOp.Choose _ -> choice(columns);
                 default ->

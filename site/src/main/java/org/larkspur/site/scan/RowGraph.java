@@ -146,7 +146,7 @@ final class RowGraph {
         return few
                 ? RowFormula.ofAnyWidth(node)
                         .filter(RowFormula::isRepeatable)
-                        .map(formula -> DerivedTable.of(formula, node, request))
+                        .map(formula -> DerivedTable.of(formula, node, request::table))
                 : Optional.empty();
     }
 

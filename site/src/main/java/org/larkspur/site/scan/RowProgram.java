@@ -31,7 +31,7 @@ public final class RowProgram {
             LazyPart<Map<Integer, double[]>> constants,
             List<RowExpr> roots,
             int[] outputs,
-            SequencedSet<DerivedTable> derived,
+            SequencedSet<PreparedTable> prepared,
             BufferNeeds footprint) {}
 
     RowProgram(
@@ -82,8 +82,8 @@ public final class RowProgram {
     }
 
     /** Those that its products are taken on. Their arithmetic is not in {@link #flopsPerRow}. */
-    SequencedSet<DerivedTable> derivedTables() {
-        return code.derived();
+    SequencedSet<PreparedTable> preparedTables() {
+        return code.prepared();
     }
 
     public long bytesPerFrame() {

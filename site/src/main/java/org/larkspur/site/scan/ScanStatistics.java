@@ -29,9 +29,9 @@ final class ScanStatistics {
             .build();
 
     /**
-     * A dataset's columns, or a {@link DerivedTable}'s, on a cohort's rows.
+     * A dataset's columns, or a {@link PreparedTable}'s, on a cohort's rows.
      *
-     * @param stored whether they were seen through a {@link PanelLayout}. A derived copy of a dataset has the same lineage,
+     * @param stored whether they were seen through a {@link PanelLayout}. A prepared copy of a dataset has the same lineage,
      *     but no pivots and no blanks.
      */
     record Side(CohortName cohort, Lineage columns, boolean stored, BitSet surveyed, Rules rules) {}

@@ -93,7 +93,7 @@ final class Splitter {
                 List.of(new Folded(FoldedView.of(view.select(foldable), table), pick(at, foldable))), rest));
     }
 
-    /** Makes one {@link DerivedTable} of the computed pieces, but for those that the gate must also see unshifted. */
+    /** Makes one {@link PreparedTable} of the computed pieces, but for those that the gate must also see unshifted. */
     private Optional<SplitOperand> foldComputed(SplitOperand split) {
         List<RowExpr> parts = new ArrayList<>();
         IntStream.Builder at = IntStream.builder();
@@ -111,7 +111,7 @@ final class Splitter {
         if (parts.isEmpty()) {
             return Optional.empty();
         }
-        return FoldedView.ofComputed(parts.size() == 1 ? parts.getFirst() : RowExpr.concat(parts), request)
+        return PreparedTable.of(RowExpr.concat(parts), request).map(FoldedView::of)
                 .map(view -> {
                     List<Folded> folded = new ArrayList<>(split.folded());
                     folded.add(new Folded(view, at.build().toArray()));

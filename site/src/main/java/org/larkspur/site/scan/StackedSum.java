@@ -127,8 +127,8 @@ final class StackedSum implements Summation {
     }
 
     @Override
-    public Optional<DerivedTable> derivedTable() {
-        return wide.derivedTable();
+    public List<PreparedTable> preparedTables() {
+        return wide.preparedTables();
     }
 
     @Override

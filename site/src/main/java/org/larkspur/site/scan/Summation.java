@@ -22,9 +22,9 @@ interface Summation {
     /** Adds what it reads otherwise than through the pass's program. */
     default void addTo(BufferNeeds footprint) {}
 
-    /** The one that its sums are taken on, if any. Its arithmetic is not in {@link #flopsPerRow}. */
-    default Optional<DerivedTable> derivedTable() {
-        return Optional.empty();
+    /** Those that its sums are taken on. Their arithmetic is not in {@link #flopsPerRow}. */
+    default List<PreparedTable> preparedTables() {
+        return List.of();
     }
 
     /** The accumulator's steps run after the frame's. */

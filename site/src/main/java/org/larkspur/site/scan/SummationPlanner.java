@@ -132,8 +132,7 @@ final class SummationPlanner {
             case PanelSource.Stored(Table table) ->
                 Optional.of(
                         RowExpr.source(table.holding().dataset(), table.cols()).lineage());
-            case DerivedTable table ->
-                Optional.of(table.formula()).filter(RowFormula::isRepeatable).map(RowFormula::lineage);
+            case PreparedTable table -> Optional.of(table).filter(PreparedTable::isRepeatable).map(PreparedTable::lineage);
         };
         return columns.map(lineage -> new ScanStatistics.Side(
                 cohort, lineage, source instanceof PanelSource.Stored, surveyed.columns(), request.rules()));

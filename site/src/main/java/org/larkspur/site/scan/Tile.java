@@ -126,15 +126,14 @@ public final class Tile {
         return panel(view.source(), view.needed());
     }
 
-    DerivedTable.Reader readerOf(DerivedTable table) {
-        return cache.readerOf(table);
+    /** Likewise for all of a job's prepared columns. */
+    RowPanel panel(PreparedTable table) {
+        return cache.prepared(table, members.bits());
     }
 
-    /** True only if all the table's cells on these rows are in the safe range. */
-    boolean inSafeRange(DerivedTable table) {
-        DerivedPanel derived = cache.derived(table);
-        derived.panel(cache, members.bits());
-        return derived.inSafeRange();
+    /** Likewise for a table of curves. */
+    RowPanel curves(DerivedTable table) {
+        return cache.curves(table, members.bits());
     }
 
     /** The ranges of those columns on these rows, found once for the consumers that all start together. */

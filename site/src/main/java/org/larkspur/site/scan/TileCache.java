@@ -15,7 +15,7 @@ import org.larkspur.site.store.Table;
 
 /** One thread's panels for the stretch of rows that it is on. A row is copied in when a cohort first needs it. */
 final class TileCache implements AutoCloseable {
-    /** A job and two perturbed runs may each have a table, and one is to spare. */
+    /** Each of a job's perturbed runs may have curves of its own. */
     static final int DERIVED_PANELS = 4;
 
     private final DiskWatch disks;
@@ -24,11 +24,11 @@ final class TileCache implements AutoCloseable {
     private final List<DerivedPanel> derived = new ArrayList<>(
             Stream.generate(DerivedPanel::new).limit(DERIVED_PANELS).toList());
 
+    private final PreparedPanel prepared = new PreparedPanel();
     private final RowPanel scratch = new RowPanel(Tile.ROWS);
     private final PanelRows firstRows = new PanelRows(Tile.ROWS);
     private final RowNoise noise = new RowNoise();
     private Map<Table, BitSet> expected = Map.of();
-    private DerivedTable.Reader ofRows;
     private int inUse;
     private int block;
     private int first;
@@ -57,6 +57,7 @@ final class TileCache implements AutoCloseable {
             long paid = i < needed.derivedPanels() ? needed.bytesOfADerivedPanel() : 0;
             spare = keepOrFree(derived.get(i).bytes() - paid, spare, derived.get(i)::close);
         }
+        spare = keepOrFree(prepared.bytes() - needed.preparedBytes(), spare, prepared::close);
         keepOrFree(scratch.bytes() - needed.scratchBytes(), spare, scratch::close);
     }
 
@@ -75,6 +76,7 @@ final class TileCache implements AutoCloseable {
                         .mapToLong(slot -> BufferNeeds.blockBytes(slot.cols) + slot.panel.bytes())
                         .sum()
                 + derived.stream().mapToLong(DerivedPanel::bytes).sum()
+                + prepared.bytes()
                 + scratch.bytes();
     }
 
@@ -88,6 +90,7 @@ final class TileCache implements AutoCloseable {
         first = firstRow;
         length = rows;
         derived.forEach(DerivedPanel::clear);
+        prepared.letGo();
         for (int i = 0; i < inUse; i++) {
             slots.get(i).startTile(firstRow, rows);
         }
@@ -105,7 +108,7 @@ final class TileCache implements AutoCloseable {
             slot.endBlock();
         }
         derived.forEach(DerivedPanel::letGo);
-        ofRows = null;
+        prepared.letGo();
         meter.read(bytes, cells, copyNanos());
         inUse = 0;
         expected = Map.of();
@@ -147,19 +150,20 @@ final class TileCache implements AutoCloseable {
     RowPanel panel(PanelSource source, long[] members, BitSet columns) {
         return switch (source) {
             case PanelSource.Stored(Table table) -> rows(table).panel(columns, members);
-            case DerivedTable table -> derived(table).panel(this, members);
+            case PreparedTable table -> prepared(table, members);
         };
     }
 
-    /** For single rows. It lasts until another table's is asked for. */
-    DerivedTable.Reader readerOf(DerivedTable table) {
-        if (ofRows == null || !ofRows.reads(table)) {
-            ofRows = table.new Reader();
-        }
-        return ofRows;
+    RowPanel prepared(PreparedTable table, long[] members) {
+        return prepared.panel(table, this, members);
     }
 
-    DerivedPanel derived(DerivedTable table) {
+    /** With at least the rows whose bits are set. It lasts until another table is asked for. */
+    RowPanel curves(DerivedTable table, long[] members) {
+        return derived(table).panel(this, members);
+    }
+
+    private DerivedPanel derived(DerivedTable table) {
         int index = 0;
         while (index < derived.size() - 1
                 && !derived.get(index).holds(table)
@@ -192,6 +196,7 @@ final class TileCache implements AutoCloseable {
         slots.forEach(TileRows::close);
         slots.clear();
         derived.forEach(DerivedPanel::close);
+        prepared.close();
         scratch.close();
     }
 

@@ -30,10 +30,10 @@ sealed interface WideSide {
         }
     }
 
-    default Optional<DerivedTable> derivedTable() {
-        return this instanceof Folded(FoldedView view) && view.source() instanceof DerivedTable table
-                ? Optional.of(table)
-                : Optional.empty();
+    default List<PreparedTable> preparedTables() {
+        return this instanceof Folded(FoldedView view) && view.source() instanceof PreparedTable table
+                ? List.of(table)
+                : List.of();
     }
 
     record Folded(FoldedView view) implements WideSide {
