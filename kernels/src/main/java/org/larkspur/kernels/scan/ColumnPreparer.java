@@ -21,6 +21,9 @@ public final class ColumnPreparer {
 
     public static final int OVERRUN = LANES;
 
+    /** So many rows are taken with a vector's numbers in registers. */
+    private static final int ROWS_AT_ONCE = 48;
+
     private static final long GAP_BITS = Double.doubleToRawLongBits(GAP);
     private static final int LOW = 0;
     private static final int HIGH = LANES;
@@ -81,52 +84,63 @@ public final class ColumnPreparer {
 
     /** Takes the panel's rows that are listed from {@code from} on. The first goes to {@code at}, and each next a stride on. */
     public void prepare(RowPanel curves, int[] rows, int from, int count, double[] out, int at, int stride) {
-        for (int i = 0; i < count; i += 2) {
-            int next = Math.min(i + 1, count - 1);
-            MemorySegment one = curves.window(rows[from + i], 0);
-            prepareTwo(one, curves.window(rows[from + next], 0), out, at + i * stride, at + next * stride);
+        for (int first = 0; first < count; first += ROWS_AT_ONCE) {
+            int end = Math.min(count, first + ROWS_AT_ONCE);
+            for (int vector = 0; vector < starts.length; vector++) {
+                prepare(curves, rows, from + first, from + end, vector, out, at + first * stride, stride);
+            }
+        }
+    }
+
+    private void prepare(RowPanel curves, int[] rows, int from, int to, int vector, double[] out, int at, int stride) {
+        DoubleVector low = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + LOW);
+        DoubleVector high = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + HIGH);
+        DoubleVector fill = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + FILL);
+        DoubleVector shift = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SHIFT);
+        DoubleVector scale = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SCALE);
+        VectorShuffle<Double> order = orders[vector];
+        MemorySegment cells = curves.cells();
+        int start = starts[vector];
+        for (int i = from, place = at + places[vector]; i < to; i++, place += stride) {
+            DoubleVector x = Lanes.load(cells, curves.offsetOf(rows[i]), start).rearrange(order);
+            x.blend(low, x.lt(low))
+                    .blend(high, high.lt(x))
+                    .blend(fill, x.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES))
+                    .sub(shift)
+                    .mul(scale)
+                    .intoArray(out, place);
         }
     }
 
     /** Each of the listed rows goes to the row of the same number. */
     public void prepare(RowPanel curves, int[] rows, int count, RowPanel out) {
-        for (int i = 0; i < count; i += 2) {
-            int other = rows[Math.min(i + 1, count - 1)];
-            prepareTwo(
-                    curves.window(rows[i], 0), curves.window(other, 0), out.window(rows[i], 0), out.window(other, 0));
+        for (int first = 0; first < count; first += ROWS_AT_ONCE) {
+            for (int vector = 0; vector < starts.length; vector++) {
+                prepare(curves, rows, first, Math.min(count, first + ROWS_AT_ONCE), vector, out);
+            }
         }
     }
 
-    private void prepareTwo(MemorySegment one, MemorySegment other, double[] out, int at, int otherAt) {
-        for (int vector = 0; vector < starts.length; vector++) {
-            DoubleVector first = cells(one, vector);
-            DoubleVector second = cells(other, vector);
-            first.intoArray(out, at + places[vector]);
-            second.intoArray(out, otherAt + places[vector]);
+    /** The same loop again, since the compiler boxes a vector that a method of this size returns. */
+    private void prepare(RowPanel curves, int[] rows, int from, int to, int vector, RowPanel out) {
+        DoubleVector low = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + LOW);
+        DoubleVector high = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + HIGH);
+        DoubleVector fill = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + FILL);
+        DoubleVector shift = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SHIFT);
+        DoubleVector scale = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SCALE);
+        VectorShuffle<Double> order = orders[vector];
+        MemorySegment cells = curves.cells();
+        MemorySegment into = out.cells();
+        int start = starts[vector];
+        long place = (long) places[vector] * Double.BYTES;
+        for (int i = from; i < to; i++) {
+            DoubleVector x = Lanes.load(cells, curves.offsetOf(rows[i]), start).rearrange(order);
+            x.blend(low, x.lt(low))
+                    .blend(high, high.lt(x))
+                    .blend(fill, x.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES))
+                    .sub(shift)
+                    .mul(scale)
+                    .intoMemorySegment(into, out.offsetOf(rows[i]) + place, ByteOrder.LITTLE_ENDIAN);
         }
-    }
-
-    private void prepareTwo(MemorySegment one, MemorySegment other, MemorySegment out, MemorySegment otherOut) {
-        for (int vector = 0; vector < starts.length; vector++) {
-            DoubleVector first = cells(one, vector);
-            DoubleVector second = cells(other, vector);
-            long offset = (long) (places[vector] & (RowPanel.MOST_COLUMNS - 1)) * Double.BYTES;
-            first.intoMemorySegment(out, offset, ByteOrder.LITTLE_ENDIAN);
-            second.intoMemorySegment(otherOut, offset, ByteOrder.LITTLE_ENDIAN);
-        }
-    }
-
-    private DoubleVector cells(MemorySegment row, int vector) {
-        int at = vector * NUMBERS;
-        DoubleVector x = Lanes.load(row, starts[vector]).rearrange(orders[vector]);
-        DoubleVector low = DoubleVector.fromArray(SPECIES, numbers, at + LOW);
-        DoubleVector high = DoubleVector.fromArray(SPECIES, numbers, at + HIGH);
-        return x.blend(low, x.lt(low))
-                .blend(high, high.lt(x))
-                .blend(
-                        DoubleVector.fromArray(SPECIES, numbers, at + FILL),
-                        x.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES))
-                .sub(DoubleVector.fromArray(SPECIES, numbers, at + SHIFT))
-                .mul(DoubleVector.fromArray(SPECIES, numbers, at + SCALE));
     }
 }

@@ -44,25 +44,6 @@ public final class VectorFunctions {
         };
     }
 
-    /** Whether each of the first {@code count} magnitudes is zero, or from {@code least} to just under {@code greatest}. */
-    public static boolean allZeroOrWithin(double[] values, int count, double least, double greatest) {
-        // Magnitudes are in the order of their bits, so a difference's sign tells which is the greater.
-        LongVector low = LongVector.broadcast(LongVector.SPECIES_PREFERRED, Double.doubleToRawLongBits(least));
-        LongVector high = LongVector.broadcast(LongVector.SPECIES_PREFERRED, Double.doubleToRawLongBits(greatest) - 1);
-        LongVector zero = LongVector.zero(LongVector.SPECIES_PREFERRED);
-        LongVector outside = zero;
-        int whole = SPECIES.loopBound(count);
-        for (int i = 0; i < whole; i += LANES) {
-            LongVector size = at(values, i).abs().reinterpretAsLongs();
-            outside = size.sub(low).and(zero.sub(size)).or(high.sub(size)).or(outside);
-        }
-        boolean all = outside.reduceLanes(VectorOperators.OR) >= 0;
-        for (int i = whole; i < count; i++) {
-            all &= values[i] == 0 || (Math.abs(values[i]) >= least && Math.abs(values[i]) < greatest);
-        }
-        return all;
-    }
-
     /** The index of the first value from {@code from} on that is infinite or under {@code least} in magnitude, or {@code count}. */
     public static int nextOutside(double[] values, int from, int count, double least) {
         int i = from;

@@ -275,19 +275,6 @@ class KernelAgreementTest {
     }
 
     @Test
-    void oneValueOutOfRangeIsFoundWhereverItLies() {
-        for (int length = 1; length < 20; length++) {
-            for (double value : AWKWARD) {
-                double[] values = wholeNumbers(20);
-                values[random.nextInt(length)] = value;
-                values[length] = Double.NaN;
-                assertThat(VectorFunctions.allZeroOrWithin(values, length, 0.5, 800))
-                        .isEqualTo(value == 0 || (Math.abs(value) >= 0.5 && Math.abs(value) < 800));
-            }
-        }
-    }
-
-    @Test
     void magnitudesIgnoreWhatLiesBeyondTheCount() {
         Magnitudes magnitudes = new Magnitudes();
         for (int length = 0; length < 40; length++) {
