@@ -35,6 +35,7 @@ def parse_options() -> argparse.Namespace:
     add("--rows", type=int, default=2_100_000, help="the stand-in has 2100000, and the mixes need about 200000")
     add("--seed", type=int, default=1, help="decides the data and the jobs")
     add("--book", choices=("dense", "tape"), default="dense", help="tape has cents, counts, flags, gaps and few defaults")
+    add("--caps", choices=("own", "agreed"), default="own", help="on the tape: each job draws its caps, or all agree")
     add("--mix", choices=(*MIXES, CLEANED), default="burst")
     add("--jobs", type=int, help="default: 200, or 80 for the descent mix")
     add("--iterations", type=int, default=300, help="of each logistic job")
@@ -90,7 +91,7 @@ def benchmark(options: argparse.Namespace, scratch: Path) -> dict:
     data = LoanData.generate(folder, options.rows, options.seed, missing=missing, book=options.book)
     if options.book == "tape":
         try:
-            arrivals = on_tape(arrivals, data, options.seed, options.approved)
+            arrivals = on_tape(arrivals, data, options.seed, options.approved, options.caps == "own")
         except TooFewRows as problem:
             sys.exit(f"larkspur bench: with {options.rows} rows, {problem}")
     jobs = [arrival.job for arrival in arrivals]
@@ -124,7 +125,7 @@ def main() -> int:
     names = ("book", "mix", "rows", "seed", "jobs", "iterations", "coordinators")
     setting = {name: getattr(options, name) for name in names}
     setting |= {name: value for name in ("lenders", "approved") if (value := getattr(options, name))}
-    setting |= options.force
+    setting |= options.force | ({"caps": options.caps} if options.book == "tape" else {})
     if options.json:
         options.json.write_text(json.dumps({"setting": setting, **result}, indent=1))
     caption = ", ".join(f"{name} {value}" for name, value in setting.items())

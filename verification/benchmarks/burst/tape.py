@@ -16,6 +16,7 @@ from .mixes import Arrival, deal
 from .refusals import LenderRules
 
 PREPARATIONS = (("zero", "log"), ("zero", "cap"), ("mean", "cap"))
+OWN_PERCENTILES, AGREED_PERCENTILE = (95, 99.9), 99
 
 # A table of moments may withhold a cell with up to 99 terms.
 FEWEST_TERMS = 100
@@ -29,13 +30,18 @@ class TooFewRows(Exception):
     pass
 
 
-def on_tape(arrivals: list[Arrival], data: LoanData, seed: int, approved: bool = False) -> list[Arrival]:
-    """Sites that admit only approved scripts refuse more."""
+def on_tape(
+    arrivals: list[Arrival], data: LoanData, seed: int, approved: bool = False, own_caps: bool = True
+) -> list[Arrival]:
+    """Sites that admit only approved scripts refuse more. Without `own_caps`, all jobs agree on theirs."""
     rules = _rules_by_lender(data) if approved else {}
     cohorts = {arrival.job.design.cohort for arrival in arrivals}
     screens = {cohort: _Screen(data, cohort, rules) for cohort in cohorts}
-    caps = _caps(data["loans"])
-    hands = deal([Preparation(fill, tail, caps) for fill, tail in PREPARATIONS], len(arrivals), Random(seed))
+    random = Random(seed)
+    ways = deal(list(PREPARATIONS), len(arrivals), random)
+    percentiles = [random.uniform(*OWN_PERCENTILES) if own_caps else AGREED_PERCENTILE for _ in arrivals]
+    caps = _caps(data["loans"], percentiles)
+    hands = [Preparation(*way, own) for way, own in zip(ways, caps, strict=True)]
     return [
         replace(arrival, job=screens[arrival.job.design.cohort].fitted(arrival.job, preparation))
         for arrival, preparation in zip(arrivals, hands, strict=True)
@@ -50,10 +56,11 @@ def _rules_by_lender(data: LoanData) -> dict[int, LenderRules]:
     }
 
 
-def _caps(loans: np.ndarray) -> tuple[float, ...]:
-    """As a team would agree on them: the 99th percentile of the cells that are not zero, to two digits."""
+def _caps(loans: np.ndarray, percentiles: list[float]) -> list[tuple[float, ...]]:
+    """For each percentile, that of every column's cells that are not zero, to two digits."""
     sample = loans[:: 1 + len(loans) // ROWS_SAMPLED, :DENSE_COLUMNS]
-    return tuple(float(f"{cap:.2g}") for cap in np.nanpercentile(np.where(sample > 0, sample, np.nan), 99, axis=0))
+    exact = np.nanpercentile(np.where(sample > 0, sample, np.nan), percentiles, axis=0)
+    return [tuple(float(f"{cap:.2g}") for cap in caps) for caps in exact]
 
 
 class _Screen:

@@ -14,10 +14,10 @@ from collections import Counter
 from pathlib import Path
 
 from ..burst import figures
+from ..burst.answers import pooled_answers
 from ..burst.burst import Analysts
 from ..burst.cores import Cores
 from ..burst.mixes import MIXES, Arrival, mix
-from ..burst.pooled import pooled_answers
 from ..burst.tape import TooFewRows, on_tape
 from ...harness.cluster import eventually
 from ...harness.command import larkspur

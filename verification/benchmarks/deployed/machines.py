@@ -25,13 +25,12 @@ class Machines:
         )
         self._links = [link.makefile("rwb") for link in links]
 
-    def each(self, method, *args) -> list:
-        results = self._cores.each(method, *args)
-        return results if results[0] is None else [self._total(sum(results))]
+    def total(self, method, *args) -> np.ndarray | None:
+        own = self._cores.total(method, *args)
+        return None if own is None else self._total(own)
 
-    def stacked_pass(self, points: np.ndarray, monitored: int, block_rows: int) -> tuple[np.ndarray, np.ndarray]:
-        sums = self._total(np.column_stack(self._cores.stacked_pass(points, monitored, block_rows)))
-        return sums[:, :-1], sums[:, -1]
+    def stacked_pass(self, points: np.ndarray, monitored: int) -> np.ndarray:
+        return self._total(self._cores.stacked_pass(points, monitored))
 
     def _total(self, own: np.ndarray) -> np.ndarray:
         if not self._first:

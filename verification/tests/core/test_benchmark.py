@@ -101,7 +101,7 @@ def test_the_scripts_for_the_tape_and_their_pooled_batch_agree_with_one_job_at_a
         arrivals.append(replace(arrival, job=replace(job, reg=100) if isinstance(job, Ridge) else job))
     arrivals = on_tape(arrivals, book, 1)
     jobs = [arrival.job for arrival in arrivals]
-    assert len({job.kind for job in jobs}) == len({job.design.preparation for job in jobs}) == 3
+    assert len({job.kind for job in jobs}) == len({repr(job.design.preparation) for job in jobs}) == 3
 
     pooled = pooled_batch(book, jobs, reuse=False)
     answers = pooled.answers

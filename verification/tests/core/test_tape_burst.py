@@ -25,7 +25,7 @@ def test_a_burst_on_the_tape_under_approvals_has_every_answer_right(tmp_path):
             design = replace(arrival.job.design, lenders=LENDERS)
             arrivals.append(replace(arrival, job=replace(arrival.job, design=design)))
     jobs = [arrival.job for arrival in arrivals]
-    assert len({job.kind for job in jobs}) == len({job.design.preparation for job in jobs}) == 3
+    assert len({job.kind for job in jobs}) == len({repr(job.design.preparation) for job in jobs}) == 3
     for site in book.sites.iterdir():
         if site.name not in {f"lender-{number:02}" for number in LENDERS}:
             shutil.rmtree(site)

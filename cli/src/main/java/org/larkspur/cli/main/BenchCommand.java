@@ -19,7 +19,7 @@ final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        List<String> command = new ArrayList<>(List.of(Python.withNumPy(), "-m", "verification.benchmarks.burst"));
+        List<String> command = new ArrayList<>(List.of(Python.withSciPy(), "-m", "verification.benchmarks.burst"));
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
         builder.environment()

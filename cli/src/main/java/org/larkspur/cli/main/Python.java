@@ -10,22 +10,22 @@ import org.larkspur.cli.CommandFailure;
 final class Python {
     private Python() {}
 
-    /** The one on the PATH often differs from the system's, and NumPy may be installed for either. */
-    static String withNumPy() throws InterruptedException {
+    /** The one on the PATH often differs from the system's, and the packages may be installed for either. */
+    static String withSciPy() throws InterruptedException {
         List<String> candidates = Stream.of(System.getenv("LARKSPUR_PYTHON"), "python3", "/usr/bin/python3")
                 .filter(Objects::nonNull)
                 .toList();
         for (String python : candidates) {
-            if (hasNumPy(python)) {
+            if (hasSciPy(python)) {
                 return python;
             }
         }
-        throw new CommandFailure("found no Python 3 with NumPy; install it, or name one in LARKSPUR_PYTHON");
+        throw new CommandFailure("found no Python 3 with NumPy and SciPy; install them, or name one in LARKSPUR_PYTHON");
     }
 
-    private static boolean hasNumPy(String python) throws InterruptedException {
+    private static boolean hasSciPy(String python) throws InterruptedException {
         try {
-            ProcessBuilder probe = new ProcessBuilder(python, "-c", "import numpy");
+            ProcessBuilder probe = new ProcessBuilder(python, "-c", "import numpy, scipy");
             return probe.redirectError(ProcessBuilder.Redirect.DISCARD).start().waitFor() == 0;
         } catch (IOException notInstalled) {
             return false;
