@@ -29,12 +29,12 @@ class Cores:
             theirs.close()
             self._pipes.append(ours)
 
-    def total(self, method, *args) -> np.ndarray | None:
-        """Calls a method of Rows on every core at once, and adds up the results, if it has any."""
+    def total(self, method, *args) -> np.ndarray:
+        """Calls a method of Rows on every core at once, and adds up the results. Without any, the sum has no cells."""
         for pipe in self._pipes:
             pipe.send((method.__name__, args))
         shape, *_ = [pipe.recv() for pipe in self._pipes]
-        return shape and self._sums[:, : np.prod(shape)].sum(axis=0).reshape(shape)
+        return self._sums[:, : np.prod(shape)].sum(axis=0).reshape(shape)
 
     def stacked_pass(self, points: np.ndarray, monitored: int) -> np.ndarray:
         self._points[: points.size] = points.ravel()
@@ -45,9 +45,10 @@ def _serve(pipe, arguments, sums: np.ndarray) -> None:
     rows = Rows(*arguments)
     while True:
         method, args = pipe.recv()
-        if (result := getattr(rows, method)(*args)) is not None:
-            sums[: result.size] = result.ravel()
-        pipe.send(None if result is None else result.shape)
+        result = getattr(rows, method)(*args)
+        cells = np.zeros(0) if result is None else result
+        sums[: cells.size] = cells.ravel()
+        pipe.send(cells.shape)
 
 
 def _shared(cells: int) -> np.ndarray:

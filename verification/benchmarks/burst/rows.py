@@ -75,8 +75,8 @@ class Rows:
             known = np.where(gaps, 0, source)
             target[:, :DENSE_COLUMNS] = np.minimum(known, highest) if pivots is None else np.log(1 + known) - pivots
             target[:, DENSE_COLUMNS:-1], target[:, -1] = gaps[:, flagged], 1
-        high = np.nonzero(self._x[:, :DENSE_COLUMNS] > lowest) if (lowest < highest).any() else np.zeros((2, 0), int)
-        self._high = high[0], high[1], self._x[high[0], high[1]]
+        high = np.nonzero(self._x[: rows if (lowest < highest).any() else 0, :DENSE_COLUMNS] > lowest)
+        self._high = high[0], high[1], self._x[high]
         self._shared: dict[tuple[Selection, bool], np.ndarray] = {}
 
     def moments(self, selection: Selection, caps: Caps, gram: bool) -> np.ndarray:

@@ -41,7 +41,7 @@ def on_tape(
     ways = deal(list(PREPARATIONS), len(arrivals), random)
     percentiles = [random.uniform(*OWN_PERCENTILES) if own_caps else AGREED_PERCENTILE for _ in arrivals]
     caps = _caps(data["loans"], percentiles)
-    hands = [Preparation(*way, own) for way, own in zip(ways, caps, strict=True)]
+    hands = [Preparation(fill, tail, own) for (fill, tail), own in zip(ways, caps, strict=True)]
     return [
         replace(arrival, job=screens[arrival.job.design.cohort].fitted(arrival.job, preparation))
         for arrival, preparation in zip(arrivals, hands, strict=True)

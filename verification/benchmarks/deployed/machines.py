@@ -25,9 +25,8 @@ class Machines:
         )
         self._links = [link.makefile("rwb") for link in links]
 
-    def total(self, method, *args) -> np.ndarray | None:
-        own = self._cores.total(method, *args)
-        return None if own is None else self._total(own)
+    def total(self, method, *args) -> np.ndarray:
+        return self._total(self._cores.total(method, *args))
 
     def stacked_pass(self, points: np.ndarray, monitored: int) -> np.ndarray:
         return self._total(self._cores.stacked_pass(points, monitored))
