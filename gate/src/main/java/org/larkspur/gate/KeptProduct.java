@@ -1,11 +1,9 @@
 package org.larkspur.gate;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import org.larkspur.algebra.Matrix;
@@ -24,16 +22,13 @@ public final class KeptProduct {
     /** Beyond this much cancellation the table has fewer than eleven digits to give, and a pass does better. */
     private static final double MOST_CANCELLATION = 1e5;
 
-    /** A left column as the gate looks at it. */
-    private record Probe(int col, double shift) {}
-
     private final TableOutline whole;
     private final IntFunction<double[]> tableRows;
     private final AuditSample auditSample;
     private final IntFunction<double[]> rows;
     private final ColumnView left;
     private final int[] leftCols;
-    private final Probe[] probes;
+    private final Probes probes;
 
     /**
      * @param tableRows as {@link AuditedTable#rowReader} gives them
@@ -56,16 +51,20 @@ public final class KeptProduct {
         this.leftCols = Arrays.stream(left.columns())
                 .map(col -> col == ColumnView.CONSTANT ? ones : col)
                 .toArray();
-        Set<Probe> looks = new LinkedHashSet<>();
+        this.probes = new Probes(ones + 1);
         for (int k = 0; k < leftCols.length; k++) {
             if (stored) {
-                looks.add(new Probe(leftCols[k], 0));
+                probe(leftCols[k], 0);
             }
-            looks.add(new Probe(leftCols[k], left.shifts()[k] + 0.0));
+            probe(leftCols[k], left.shifts()[k]);
         }
-        looks.add(new Probe(ones, 0));
-        looks.removeIf(probe -> whole.side().profile().reach(probe.col(), probe.shift()) == 0);
-        this.probes = looks.toArray(Probe[]::new);
+        probe(ones, 0);
+    }
+
+    private void probe(int col, double shift) {
+        if (whole.side().profile().reach(col, shift) != 0) {
+            probes.add(col, shift);
+        }
     }
 
     /** Empty if the product must be computed and judged in a pass. */
@@ -75,9 +74,9 @@ public final class KeptProduct {
         }
         double[] product = new double[left.cols() * factor.cols()];
         double[] sizes = new double[product.length];
-        List<SampleAudit> audits = new ArrayList<>();
+        List<ProductCoefficients> forms = ProductCoefficients.of(whole, tableRows, right, factor);
         for (int c = 0; c < factor.cols(); c++) {
-            ProductCoefficients form = new ProductCoefficients(whole, tableRows, right, factor, c);
+            ProductCoefficients form = forms.get(c);
             // In the columns' own units a huge one would hide what cancels in the others, so they are also
             // standardized.
             if (cancels(form, k -> left.scales()[k])
@@ -88,9 +87,8 @@ public final class KeptProduct {
                 product[k * factor.cols() + c] = left.scales()[k] * form.productWith(leftCols[k], left.shifts()[k]);
                 sizes[k * factor.cols() + c] = Math.abs(left.scales()[k]) * sizeOfTerms(form, k);
             }
-            audits.add(audit(form, rules));
         }
-        return SampleAudit.clear(new Matrix(left.cols(), factor.cols(), product), sizes, audits);
+        return SampleAudit.clear(new Matrix(left.cols(), factor.cols(), product), sizes, audits(forms, rules));
     }
 
     /** The larger of what the product adds up, and what the table's cells are likely to have added up. */
@@ -113,59 +111,59 @@ public final class KeptProduct {
         return !Double.isFinite(magnitudes) || magnitudes > MOST_CANCELLATION * sizes;
     }
 
-    private SampleAudit audit(ProductCoefficients form, Rules rules) {
-        SampleAudit audit = new SampleAudit(
-                rules,
-                unseenTwoLargest(form),
-                Arrays.stream(probes)
-                        .mapToDouble(probe -> form.leastProductWith(probe.col(), probe.shift()))
-                        .toArray());
-        Panel panel = new Panel(probes.length);
-        double[] cells = new double[Panel.widthFor(probes.length)];
-        double[] shifts = new double[cells.length];
-        Arrays.setAll(shifts, p -> p < probes.length ? probes[p].shift() : 0);
-        double[] factors = new double[Panel.ROWS];
-        double[] row = new double[whole.side().ones() + 1];
-        row[whole.side().ones()] = 1;
+    /** The sample's rows are read once for all the forms, and only until each is settled. */
+    private List<SampleAudit> audits(List<ProductCoefficients> forms, Rules rules) {
+        List<SampleAudit> audits =
+                forms.stream().map(form -> audit(form, rules)).toList();
+        BitSet unsettled = new BitSet();
+        unsettled.set(0, forms.size());
+        int ones = whole.side().ones();
+        Panel panel = new Panel(ones + 1);
+        double[] row = new double[Panel.widthFor(ones + 1)];
+        double[] noShifts = new double[row.length];
+        double[][] factors = new double[forms.size()][Panel.ROWS];
+        row[ones] = 1;
         int count = auditSample.rows().length;
-        for (int w = 0; w < count; w++) {
-            System.arraycopy(rows.apply(w), 0, row, 0, whole.side().ones());
-            for (int p = 0; p < probes.length; p++) {
-                cells[p] = row[probes[p].col()];
+        for (int w = 0; w < count && !unsettled.isEmpty(); w++) {
+            System.arraycopy(rows.apply(w), 0, row, 0, ones);
+            for (int c = unsettled.nextSetBit(0); c >= 0; c = unsettled.nextSetBit(c + 1)) {
+                factors[c][panel.rows()] =
+                        auditSample.weights()[w] * forms.get(c).valueOn(row);
             }
-            factors[panel.rows()] = auditSample.weights()[w] * form.valueOn(row);
-            panel.add(cells, shifts, 1);
+            panel.add(row, noShifts, 1);
             if (panel.isFull() || w == count - 1) {
-                audit.add(panel, factors);
-                panel.clear();
-                if (w + 1 >= auditSample.outliers() && audit.settle()) {
-                    break;
+                for (int c = unsettled.nextSetBit(0); c >= 0; c = unsettled.nextSetBit(c + 1)) {
+                    audits.get(c).add(panel, factors[c]);
+                    unsettled.set(
+                            c, w + 1 < auditSample.outliers() || !audits.get(c).settle());
                 }
+                panel.clear();
             }
         }
-        return audit;
+        return audits;
     }
 
     /** Two rows' weighted values of the form are bounded by the radius, and also by the sum of all their squares. */
-    private double[] unseenTwoLargest(ProductCoefficients form) {
+    private SampleAudit audit(ProductCoefficients form, Rules rules) {
         WeightProfile weights = whole.weights;
         double byRadius = 2 * weights.peak() * form.reach(auditSample);
         double twoValues =
                 weights.oneSigned() ? Math.min(byRadius, Math.sqrt(2 * weights.peak() * form.energy())) : byRadius;
         boolean allSeen = auditSample.outliers() == whole.side().rows();
-        return Arrays.stream(probes)
-                .mapToDouble(probe -> allSeen ? 0 : twoValues * reach(probe))
-                .toArray();
+        return new SampleAudit(
+                rules,
+                probes,
+                probe -> allSeen ? 0 : twoValues * reach(probes.col(probe), probes.shift(probe)),
+                probe -> form.leastProductWith(probes.col(probe), probes.shift(probe)));
     }
 
-    private double reach(Probe probe) {
-        int col = probe.col();
-        double byRange = whole.side().profile().reach(col, probe.shift());
+    private double reach(int col, double shift) {
+        double byRange = whole.side().profile().reach(col, shift);
         return col == whole.side().ones()
                 ? byRange
                 : Math.min(
                         byRange,
-                        Math.abs(auditSample.centre()[col] - probe.shift())
+                        Math.abs(auditSample.centre()[col] - shift)
                                 + auditSample.radius() * auditSample.unit()[col]);
     }
 }

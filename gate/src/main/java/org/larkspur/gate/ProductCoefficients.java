@@ -1,9 +1,14 @@
 package org.larkspur.gate;
 
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.gate.view.ColumnView;
+import org.larkspur.kernels.gram.Panel;
+import org.larkspur.kernels.gram.RowForm;
 
 /**
  * {@code view %*% factor} for one column of a factor, rewritten on a dataset's own columns as {@code (x - pivots) %*%
@@ -22,12 +27,26 @@ final class ProductCoefficients {
     private final double[] magnitudes;
     private final double size;
 
-    ProductCoefficients(
-            TableOutline table, IntFunction<double[]> tableRows, ColumnView view, Matrix factor, int factorCol) {
+    /** One for each column of the factor. The table is read once for all. */
+    static List<ProductCoefficients> of(
+            TableOutline table, IntFunction<double[]> tableRows, ColumnView view, Matrix factor) {
+        List<ProductCoefficients> forms = IntStream.range(0, factor.cols())
+                .mapToObj(col -> new ProductCoefficients(table, view, factor, col))
+                .toList();
+        for (int col : forms.isEmpty() ? new int[0] : forms.getFirst().used) {
+            double[] row = tableRows.apply(col);
+            for (ProductCoefficients form : forms) {
+                form.addTableRow(row, form.coefficients[col]);
+            }
+        }
+        return forms;
+    }
+
+    private ProductCoefficients(TableOutline table, ColumnView view, Matrix factor, int factorCol) {
         diagonal = table.diagonal;
-        pivots = table.pivots;
+        int ones = diagonal.length - 1;
+        pivots = Arrays.copyOf(table.pivots, Panel.widthFor(diagonal.length));
         coefficients = new double[pivots.length];
-        int ones = coefficients.length - 1;
         BitSet read = new BitSet();
         read.set(ones);
         for (int k = 0; k < view.cols(); k++) {
@@ -42,11 +61,10 @@ final class ProductCoefficients {
             }
         }
         used = read.stream().toArray();
-        products = new double[pivots.length];
-        magnitudes = new double[pivots.length];
+        products = new double[diagonal.length];
+        magnitudes = new double[diagonal.length];
         double squares = 0;
         for (int col : used) {
-            addTableRow(tableRows.apply(col), coefficients[col]);
             double term = coefficients[col] * table.sizes[col];
             squares += term * term;
         }
@@ -54,16 +72,12 @@ final class ProductCoefficients {
     }
 
     private void addTableRow(double[] row, double coefficient) {
-        for (int other = 0; other < products.length; other++) {
-            double term = coefficient * row[other];
-            products[other] += term;
-            magnitudes[other] += Math.abs(term);
-        }
+        RowForm.addTerms(row, coefficient, products, magnitudes);
     }
 
     /** The index of the column of ones. */
     int ones() {
-        return coefficients.length - 1;
+        return diagonal.length - 1;
     }
 
     /** The weighted sum over the rows of {@code (x[col] - shift)} times the form. */
@@ -117,15 +131,11 @@ final class ProductCoefficients {
         return Math.abs(atCentre) + auditSample.radius() * Math.sqrt(squares);
     }
 
-    /** The form's value on a row that ends in a one. What may be mere rounding counts as zero: it hides nobody. */
+    /**
+     * The form's value on a row that ends in a one, and is padded to a panel's width. What may be mere rounding counts as zero: it hides
+     * nobody.
+     */
     double valueOn(double[] row) {
-        double value = 0;
-        double magnitude = 0;
-        for (int col : used) {
-            double term = coefficients[col] * (row[col] - pivots[col]);
-            value += term;
-            magnitude += Math.abs(term);
-        }
-        return Math.abs(value) > NOISE * magnitude ? value : 0;
+        return RowForm.valueAboveNoise(row, pivots, coefficients, NOISE);
     }
 }

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Cells;
@@ -24,34 +25,44 @@ final class SampleAudit {
     private final TallyRules rules;
     private final double[] unseenTwoLargest;
     private final double[] leastMass;
-    private final double[] noPivots;
+    private final Probes probes;
     private final StripTally[] strips;
-    private final BitSet doubtful = new BitSet();
+    private final BitSet doubtful;
+    private final boolean hasCells;
     private long rowsSeen;
 
     /**
      * @param unseenTwoLargest for each cell, an upper bound on any two terms of rows that are not outliers, in magnitude
      * @param leastMass for each cell, a lower bound on the sum of the magnitudes of all its terms
      */
-    SampleAudit(Rules rules, double[] unseenTwoLargest, double[] leastMass) {
+    SampleAudit(Rules rules, Probes probes, IntToDoubleFunction unseenTwoLargest, IntToDoubleFunction leastMass) {
         this.rules = new TallyRules(rules);
-        this.unseenTwoLargest = unseenTwoLargest;
-        this.leastMass = leastMass;
-        this.noPivots = new double[Panel.widthFor(leastMass.length)];
-        this.strips = new StripTally[Math.ceilDiv(leastMass.length, LANES)];
-        Arrays.setAll(strips, strip -> new StripTally(lane -> capOf(strip * LANES + lane)));
-        doubtful.set(0, leastMass.length);
+        this.probes = probes;
+        this.doubtful = probes.numbers();
+        this.unseenTwoLargest = new double[probes.end()];
+        this.leastMass = new double[probes.end()];
+        this.strips = new StripTally[probes.end() / LANES];
+        this.hasCells = !doubtful.isEmpty();
+        for (int cell = doubtful.nextSetBit(0); cell >= 0; cell = doubtful.nextSetBit(cell + 1)) {
+            this.unseenTwoLargest[cell] = unseenTwoLargest.applyAsDouble(cell);
+            this.leastMass[cell] = leastMass.applyAsDouble(cell);
+        }
+        for (int cell = doubtful.nextSetBit(0); cell >= 0; cell = inNextStrip(cell)) {
+            int first = cell / LANES * LANES;
+            strips[cell / LANES] = new StripTally(lane -> TallyRules.capFor(this.unseenTwoLargest[first + lane] / 2));
+        }
     }
 
-    private double capOf(int cell) {
-        return cell < leastMass.length ? TallyRules.capFor(unseenTwoLargest[cell] / 2) : 0;
+    private int inNextStrip(int cell) {
+        return doubtful.nextSetBit((cell / LANES + 1) * LANES);
     }
 
-    /** Adds the terms {@code panel[row, cell] * factors[row]}. No row may be added twice. */
-    void add(Panel panel, double[] factors) {
-        rowsSeen += panel.rows();
-        for (int cell = doubtful.nextSetBit(0); cell >= 0; cell = doubtful.nextSetBit((cell / LANES + 1) * LANES)) {
-            strips[cell / LANES].add(panel, cell / LANES * LANES, noPivots, EVERY_ROW, factors, panel.rows());
+    /** Adds each probe's terms: its column of the table's rows less its shift, times the factors. No row may be added twice. */
+    void add(Panel rows, double[] factors) {
+        rowsSeen += rows.rows();
+        for (int cell = doubtful.nextSetBit(0); cell >= 0; cell = inNextStrip(cell)) {
+            int first = probes.col(cell) / LANES * LANES;
+            strips[cell / LANES].add(rows, first, probes.shiftsBeside(cell), EVERY_ROW, factors, rows.rows());
         }
     }
 
@@ -81,7 +92,7 @@ final class SampleAudit {
             return Optional.empty();
         }
         OptionalLong minRows = columns.stream()
-                .filter(audit -> audit.strips.length > 0)
+                .filter(audit -> audit.hasCells)
                 .mapToLong(audit -> audit.rules.rules().threshold())
                 .min();
         double[] told = new double[sizes.length];
