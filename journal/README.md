@@ -1026,3 +1026,4 @@ One entry for each bug, under its id.
 - [5520](5520-a-second-reading-of-the-accuracy-changes.md) A second reading of the changes to the accuracy check
 - [5340](5340-four-holes-in-the-ledgers-id-and-the-holders-lists.md) Four holes in the ledger's id and the lists of holders
 - [5320](5320-a-second-reading-of-holders-ids-and-pairs.md) A second reading of the holders' lists, the ledger's id, and the part rule's shortcuts
+- [6800](6800-a-forgotten-holder-outlasts-its-last-witness.md) A forgotten holder outlasts the one site that remembers it

@@ -42,6 +42,17 @@ def test_a_site_is_removed_and_put_back_while_the_coordinator_runs(tmp_path):
         eventually(lambda: cluster.is_ready("south") and cluster.leader(), 120, "south to be back")
         assert cluster.run(TOTAL, {}).outputs["total"].item() == 600
 
+        larkspur("backup", hub, tmp_path / "backup")
+        cluster.kill("coordinator-1")
+        larkspur("restore", hub, tmp_path / "backup")
+        hub.write_text(json.dumps(settings | {"sites": ["north"]}))
+        cluster.command("start", "coordinator-1")
+        removal = ("operator", "remove-site", "--dir", cluster.folder, "south")
+        eventually(lambda: "has not been heard" in larkspur(*removal, check=False).stderr, 120, "the removal to be refused")
+        larkspur(*removal, "--unheard")
+        eventually(cluster.leader, 120, "a leader")
+        assert cluster.run(TOTAL, {}).outputs["total"].item() == 200
+
 
 def test_an_operator_removes_a_site_while_one_coordinator_is_down_and_a_file_cannot(tmp_path):
     write_split(tmp_path / "data", "loans", np.full((300, 1), 2.0), {"north": 100, "south": 200})

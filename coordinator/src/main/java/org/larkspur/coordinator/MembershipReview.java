@@ -44,7 +44,7 @@ final class MembershipReview {
     }
 
     /** A removal ends the term, so that the next one begins without the site, and no running part sees it go. */
-    Sites.Removal remove(SiteId site, AnalystId operator) {
+    Sites.Removal remove(SiteId site, AnalystId operator, boolean evenIfUnheard) {
         LeaderTerm term = leaderTerm;
         if (term == null) {
             throw new NotLeading();
@@ -57,6 +57,9 @@ final class MembershipReview {
             return Sites.Removal.UNKNOWN;
         }
         if (!membership.removed().contains(site)) {
+            if (membership.isUnheard(site) && !evenIfUnheard) {
+                return Sites.Removal.UNHEARD;
+            }
             commit(term, membership.removal(site, operator, Instant.now()));
             LOG.warn(
                     "{} has left the consortium, removed by the operator {}, and jobs now run without it",

@@ -243,7 +243,7 @@ public final class Coordinators implements AutoCloseable {
                             () -> List.of(lenderHealth),
                             () -> lenderHealth.version().isEmpty() ? List.of(LENDER) : List.of(),
                             Map::of,
-                            (_, _) -> Sites.Removal.DONE),
+                            (_, _, _) -> Sites.Removal.DONE),
                     new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
             ledger.start(this);
         }

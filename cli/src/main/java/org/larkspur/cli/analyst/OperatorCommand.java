@@ -92,8 +92,14 @@ public final class OperatorCommand extends CommandBase {
     @Command(
             name = "remove-site",
             description = "Lets jobs run without a site's rows. First take it out of \"sites\" at every coordinator.")
-    void removeSite(@Parameters(paramLabel = "SITE") String name, @Mixin ConnectionOptions access)
+    void removeSite(
+            @Parameters(paramLabel = "SITE") String name,
+            @Option(
+                            names = "--unheard",
+                            description = "Even if the site may know of lenders that the ledger has forgotten.")
+                    boolean unheard,
+            @Mixin ConnectionOptions access)
             throws IOException, InterruptedException {
-        access.connect().call("DELETE", ROOT + "sites/" + new SiteId(name), "");
+        access.connect().call("DELETE", ROOT + "sites/" + new SiteId(name) + "?unheard=" + unheard, "");
     }
 }

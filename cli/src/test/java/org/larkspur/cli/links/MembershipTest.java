@@ -38,6 +38,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.SiteHealth;
+import org.larkspur.coordinator.federation.SiteMembership;
 import org.larkspur.coordinator.federation.SiteRegister;
 import org.larkspur.coordinator.ledger.HistoryLoss;
 import org.larkspur.protocol.Wire;
@@ -328,6 +329,7 @@ class MembershipTest {
         world.kill(world.lender1);
         world.kill(world.lender2);
         Files.delete(file);
+        Files.delete(world.lender1.root.resolve("state/holders"));
         if (damaged) {
             Files.writeString(file, lists.replace("lender-2", "lender-3"));
         }
@@ -614,6 +616,100 @@ class MembershipTest {
         world.advance(10);
 
         assertFailsFor(world.lender2, world.opening(FIRST, "job", ADDED));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"marks/holders", "state/holders"})
+    void theOnlySiteThatRemembersAHolderMayLoseEitherDisk(String lost) throws Exception {
+        Map<String, byte[]> backup = backUpAndLetLender2Join();
+        world.kill(world.lender1);
+        Files.delete(world.lender1.root.resolve(lost));
+
+        putBack(backup, withoutLender2);
+        world.restart(world.lender1);
+
+        assertFailsFor(world.lender2, world.opening(FIRST, "job", LOANS));
+        assertThat(world.lender1.root.resolve(lost)).content().contains(world.lender2.id.name());
+    }
+
+    @Test
+    void anOldMarkFolderDoesNotHideAHolder() throws Exception {
+        leadWith(2, withoutLender2);
+        world.started().advance(5);
+        Path file = world.lender1.root.resolve("marks/holders");
+        String old = Files.readString(file);
+        Map<String, byte[]> backup = backUpAndLetLender2Join();
+        world.kill(world.lender1);
+        Files.writeString(file, old);
+
+        putBack(backup, withoutLender2);
+        world.restart(world.lender1);
+
+        assertFailsFor(world.lender2, world.opening(FIRST, "job", LOANS));
+    }
+
+    @Test
+    void onceThatSiteHasBeenHeardItMayLoseBoth() throws Exception {
+        putBack(backUpAndLetLender2Join(), withoutLender2);
+        world.advance(10);
+        world.kill(world.lender1);
+        Files.delete(world.lender1.root.resolve("marks/holders"));
+        Files.delete(world.lender1.root.resolve("state/holders"));
+
+        leadWith(10, withoutLender2);
+        world.restart(world.lender1);
+
+        assertFailsFor(world.lender2, world.opening(FIRST, "job", LOANS));
+    }
+
+    @Test
+    void orBeRemovedBeforeAnotherLenderBeginsTheDatasetAnew() throws Exception {
+        leadWith(2, withoutLender2);
+        world.started().advance(5);
+        publishFirst(world.lender1);
+        world.lender2.publish(ADDED, 1);
+        putBack(backUpAndLetLender2Join(), withoutLender2);
+        world.advance(10);
+        world.kill(world.lender1);
+        world.remove(world.lender1);
+        leadWith(10, List.of(world.partner.id));
+        world.advance(10);
+        publishFirst(world.partner);
+
+        assertFailsFor(world.lender2, world.opening(FIRST, "job", ADDED));
+
+        world.remove(world.lender2);
+        leadWith(11, List.of(world.partner.id));
+        world.advance(10);
+        assertThat(world.open("removed", ADDED).versions()).containsOnlyKeys(world.partner.id);
+    }
+
+    @Test
+    void aSiteIsUnheardUntilTheLedgerHasWhatItRemembers() throws Exception {
+        Map<String, byte[]> backup = backUpAndLetLender2Join();
+        assertThat(new SiteMembership(world.register).isUnheard(world.lender1.id))
+                .isFalse();
+        MemoryRegister restored = putBack(backup, withoutLender2);
+        restored.failing = "federation/remembered-holders"::equals;
+        world.advance(10);
+        assertThat(new SiteMembership(restored).isUnheard(world.lender1.id)).isTrue();
+
+        restored.failing = _ -> false;
+        world.advance(1);
+
+        assertThat(new SiteMembership(restored).isUnheard(world.lender1.id)).isFalse();
+    }
+
+    /** Returns the backup, as a restore leaves it. */
+    private Map<String, byte[]> backUpAndLetLender2Join() throws Exception {
+        leadWith(3, withoutLender2);
+        world.started().advance(5);
+        Map<String, byte[]> backup = new HashMap<>(world.register.withPrefix(""));
+        backup.put(HistoryLoss.KEY, new byte[] {1});
+        leadWith(4, all);
+        world.advance(10);
+        assertThat(opened("joined").versions()).containsOnlyKeys(world.lender1.id, world.lender2.id);
+        return backup;
     }
 
     private void forgetThatLender2HoldsAdded() throws Exception {

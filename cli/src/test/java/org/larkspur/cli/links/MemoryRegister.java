@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.SiteRegister;
@@ -19,6 +20,9 @@ final class MemoryRegister implements SiteRegister {
 
     final Set<SiteId> unheard = ConcurrentHashMap.newKeySet();
     volatile LedgerProgress progress = LedgerProgress.NONE;
+
+    /** The keys that cannot be written. */
+    volatile Predicate<String> failing = _ -> false;
 
     MemoryRegister() {
         this(() -> Duration.ZERO);
@@ -43,6 +47,9 @@ final class MemoryRegister implements SiteRegister {
 
     @Override
     public CompletableFuture<Void> put(String key, byte[] value) {
+        if (failing.test(key)) {
+            return CompletableFuture.failedFuture(new IllegalStateException("not committed"));
+        }
         entries.put(key, value);
         putAt.put(key, elapsed.get());
         return CompletableFuture.completedFuture(null);

@@ -61,7 +61,7 @@ class SiteFilesTest {
             "marks/store/(publications|history)\\.json",
             "marks/store/archive/\\w+\\.(table|rows|segments|schema)",
             "state/store/remembered/\\w+\\.(rows|segments)",
-            "state/store/(tables/\\w+\\.table|lists/\\w+\\.(segments|schema)|lists/versions\\.json)");
+            "state/store/(holders|tables/\\w+\\.table|lists/\\w+\\.(segments|schema)|lists/versions\\.json)");
 
     private enum Fault {
         LOST,

@@ -77,11 +77,18 @@ final class OperatorRoutes {
 
     void removeSite(AnalystId operator, Context http) {
         SiteId site = Sites.named(http.pathParam("name"));
-        switch (sites.remove().apply(site, operator)) {
+        switch (sites.remover().remove(site, operator, "true".equals(http.queryParam("unheard")))) {
             case DONE -> ApiJson.reply(http, Map.of("removed", site.name()));
             case STILL_LISTED ->
                 throw Rejection.malformed(
                         409, "first take %s out of \"sites\" in every coordinator's settings".formatted(site));
+            case UNHEARD ->
+                throw Rejection.malformed(
+                        409,
+                        site
+                                + " has not been heard since the ledger was restored, or may have been put back, and may be the only"
+                                + " one to know of a lender that joined later. List it until it has connected. If it is gone for"
+                                + " good, check that \"sites\" has every lender, and add --unheard");
             case UNKNOWN -> throw Rejection.notFound("site");
         }
     }

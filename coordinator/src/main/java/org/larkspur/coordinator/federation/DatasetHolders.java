@@ -24,7 +24,7 @@ import org.larkspur.protocol.Wire;
  */
 final class DatasetHolders {
     /**
-     * @param remembered further holders that only the lists of these sites have, which a newcomer must learn too
+     * @param remembered the {@link RememberedHolders}, which a newcomer must learn too
      * @param changedIn the revision since which it has had these names
      */
     private record HolderList(SortedSet<SiteId> sites, Set<SiteId> remembered, long changedIn) {}
@@ -36,6 +36,11 @@ final class DatasetHolders {
     private final SiteRegister register;
     private final BooleanSupplier isFounded;
     private final Set<SiteId> strangers = ConcurrentHashMap.newKeySet();
+    private final RememberedHolders forgotten;
+
+    /** The sites whose own lists add nothing to the ledger by now. */
+    private final Set<SiteId> listsSaved = ConcurrentHashMap.newKeySet();
+
     private volatile Set<SiteId> removed = Set.of();
     private volatile Lists lists = new Lists(0, Map.of(), Set.of());
 
@@ -43,9 +48,12 @@ final class DatasetHolders {
         this.isFounded = isFounded;
         this.roster = roster;
         this.register = register;
+        this.forgotten = new RememberedHolders(register);
     }
 
-    void takeOver() {
+    synchronized void takeOver() {
+        forgotten.takeOver();
+        listsSaved.clear();
         Set<SiteId> left = new TreeSet<>(new SiteMembership(register).removed());
         roster.all().forEach(member -> left.remove(member.site()));
         removed = left;
@@ -60,8 +68,12 @@ final class DatasetHolders {
     synchronized boolean review() {
         boolean moved = false;
         Map<Member, SiteClaim> claims = revise();
+        boolean isSaved = forgotten.save();
         for (Map.Entry<Member, SiteClaim> each : claims.entrySet()) {
             SiteClaim claim = each.getValue();
+            if (isSaved && claim.isFirstHand()) {
+                listsSaved.add(each.getKey().site());
+            }
             if (claim.proposal() != 0) {
                 moved |= each.getKey()
                         .decide(new ProposalDecision(
@@ -116,10 +128,11 @@ final class DatasetHolders {
         return mostSilent(roster.all().stream().filter(member -> sites.contains(member.site()) && isUnheard(member)));
     }
 
-    /** A new site's first announcement is a first publication too. */
+    /** A site counts as heard only once the ledger has its lists. A new site's first announcement is a first publication too. */
     boolean mayRecord(Member member) {
-        return !isNew(member)
-                || unheardRivalOf(member, member.claim().datasets()).isEmpty();
+        return listsSaved.contains(member.site())
+                && (!isNew(member)
+                        || unheardRivalOf(member, member.claim().datasets()).isEmpty());
     }
 
     /** Whether a job has failed here for want of this site, of which the ledger knows nothing. */
@@ -166,7 +179,7 @@ final class DatasetHolders {
         return proposed.stream()
                 .map(lists.byDataset()::get)
                 .flatMap(list -> list.sites().stream()
-                        .filter(site -> claims.get(roster.get(site)).stored().revision() < list.changedIn()))
+                        .filter(site -> claims.get(roster.get(site)).holdersStored() < list.changedIn()))
                 .findFirst()
                 .or(() -> unheardRivalOf(newcomer, proposed).map(Member::site));
     }
@@ -177,13 +190,7 @@ final class DatasetHolders {
         roster.all().forEach(member -> claims.put(member, member.claim()));
         Map<DatasetName, SortedSet<SiteId>> holders = new HashMap<>();
         Set<SiteId> settled = new TreeSet<>(removed);
-        Map<DatasetName, Set<SiteId>> further = new HashMap<>();
         claims.forEach((member, claim) -> {
-            claim.stored().further().forEach((dataset, sites) -> {
-                if (claim.datasets().contains(dataset)) {
-                    further.computeIfAbsent(dataset, _ -> new TreeSet<>()).addAll(sites);
-                }
-            });
             claim.datasets()
                     .forEach(dataset -> holders.computeIfAbsent(dataset, _ -> new TreeSet<>())
                             .add(member.site()));
@@ -191,11 +198,12 @@ final class DatasetHolders {
                 settled.add(member.site());
             }
         });
+        forgotten.revise(claims.values(), holders, settled);
         long next = lists.revision() + 1;
         Map<DatasetName, HolderList> byDataset = new TreeMap<>();
         holders.forEach((dataset, sites) -> {
-            Set<SiteId> remembered = further.getOrDefault(dataset, Set.of()).stream()
-                    .filter(site -> !settled.contains(site))
+            Set<SiteId> remembered = forgotten.of(dataset).stream()
+                    .filter(site -> !sites.contains(site))
                     .collect(Collectors.toCollection(TreeSet::new));
             byDataset.put(
                     dataset,

@@ -42,7 +42,7 @@ final class LeaderHandoff {
     /** This and the next hold the mark of the ledger's last loss, as it was when they were written. */
     private static final String FOUNDED = PREFIX + "founded";
 
-    private static final String ANNOUNCED_SINCE = PREFIX + "announced-since/";
+    static final String ANNOUNCED_SINCE = PREFIX + "announced-since/";
     private static final Duration ROLL_PERIOD = Duration.ofSeconds(4);
 
     /** An announcement without its place in the log, and without the holdings, which follow from the rest but for their currencies. */

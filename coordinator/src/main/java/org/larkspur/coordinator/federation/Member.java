@@ -83,7 +83,9 @@ final class Member {
     private ProposalDecision decision = ProposalDecision.NONE;
 
     /** As the site has said on this link. */
-    private volatile StoredHolders holdersStored = StoredHolders.NONE;
+    private volatile long holdersStored;
+
+    private Map<DatasetName, Set<SiteId>> ownLists = Map.of();
 
     Member(SiteId site, AwakeClock clock) {
         this.site = site;
@@ -141,7 +143,8 @@ final class Member {
                 checked,
                 publication.proposal(),
                 Set.copyOf(publication.proposed()),
-                holdersStored);
+                holdersStored,
+                ownLists);
     }
 
     private Stream<DatasetName> datasetsClaimed() {
@@ -150,7 +153,7 @@ final class Member {
     }
 
     long holdersStored() {
-        return holdersStored.revision();
+        return holdersStored;
     }
 
     /** @return whether that is news */
@@ -189,7 +192,7 @@ final class Member {
         Wire.Beat.Builder greeting = Wire.Beat.newBuilder().setTerm(termHere(term));
         if (kind == LinkKind.MAIN) {
             session = Optional.empty();
-            holdersStored = StoredHolders.NONE;
+            holdersStored = 0;
             sendAnchor(greeting);
         } else {
             beat(kind, greeting);
@@ -230,6 +233,7 @@ final class Member {
         // A site cannot tell an unnumbered publication that it has long replaced from one that it lacks.
         recorded = stored.filter(known -> trusted || known.publication().number() > 0);
         checked = false;
+        ownLists = Map.of();
         announcement = stored.filter(known ->
                         trusted && heard.map(news -> isOlder(news, known)).orElse(true))
                 .or(() -> heard);
@@ -268,6 +272,7 @@ final class Member {
         if (anchorSentAt.equals(OptionalLong.of(heartbeat.getEcho()))) {
             anchorSentAt = OptionalLong.empty();
             checked = true;
+            ownLists = RememberedHolders.decode(heartbeat.getHoldersList());
             announcement = heard.or(() -> announcement);
         }
         // Only a leader knows the stored anchor, and only a log that passes through it may move it forward.
@@ -281,7 +286,7 @@ final class Member {
             lastEcho = heartbeat.getEcho();
             measurements.record(heartbeat, clock.nanos() - lastEcho);
         }
-        holdersStored = StoredHolders.in(heartbeat);
+        holdersStored = heartbeat.getHoldersStored();
         if (heartbeat.hasLastLeader()) {
             Wire.LeaderTime told = heartbeat.getLastLeader();
             lastLeader = Optional.of(new ClockOffset(told.getTerm(), told.getNanos() - clock.nanos()));
@@ -409,7 +414,7 @@ final class Member {
         anchor.ifPresent(line -> beat.setAnchor(line.encode()));
         recorded.ifPresent(last -> beat.setPublished(last.numbered().encode()));
         anchorSentAt = OptionalLong.of(sentAt);
-        beat(LinkKind.MAIN, beat, sentAt);
+        beat(LinkKind.MAIN, beat.setAsksForHolders(true), sentAt);
     }
 
     private void beat(LinkKind kind, Wire.Beat.Builder beat) {

@@ -26,13 +26,15 @@ public final class SiteMembership {
     /** The {@link HistoryLoss} mark under which it was removed. */
     private static final String REMOVED_SINCE = LeaderHandoff.PREFIX + "removed-since/";
 
+    private final SiteRegister register;
     private final Set<SiteId> announced;
     private final Map<SiteId, byte[]> removedSince;
     private final byte[] lastLoss;
     private final Map<SiteId, byte[]> entries;
 
-    /** Reads the register once. */
+    /** Reads the members once. */
     public SiteMembership(SiteRegister register) {
+        this.register = register;
         announced = bySite(register, LeaderHandoff.ANNOUNCEMENT).keySet();
         entries = bySite(register, ENTRY);
         removedSince = bySite(register, REMOVED_SINCE);
@@ -55,6 +57,12 @@ public final class SiteMembership {
     /** Whether it is a member, or ever was. */
     public boolean knows(SiteId site) {
         return announced.contains(site) || entries.containsKey(site);
+    }
+
+    /** Whether the ledger may have lost entries since it last heard the site, which may then be the only one to know of some holder. */
+    public boolean isUnheard(SiteId site) {
+        byte[] heardSince = bySite(register, LeaderHandoff.ANNOUNCED_SINCE).get(site);
+        return register.awaitsWordOf(site) || (lastLoss.length > 0 && !Arrays.equals(lastLoss, heardSince));
     }
 
     public boolean hasLeft(SiteId site) {

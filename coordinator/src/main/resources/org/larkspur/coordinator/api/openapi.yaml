@@ -189,6 +189,11 @@ paths:
       - {name: name, in: path, required: true, schema: {type: string}}
     delete:
       summary: Remove a site that the leader no longer lists, so that jobs run without its rows
+      parameters:
+        - name: unheard
+          in: query
+          description: Remove it even if it has not been heard since the ledger was restored, or may have been put back.
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: The removal is durable.

@@ -71,7 +71,7 @@ public final class Gateway implements AutoCloseable {
                 new MissingLine(markFolder),
                 new ProvisionalStore(markFolder),
                 new LedgerWitness(markFolder),
-                new HolderLists(markFolder),
+                new HolderLists(markFolder, store.folder()),
                 new LastLeaderClock(clock));
         ServedJobs served = new ServedJobs(markFolder);
         served.catchUp(log, store.versions());

@@ -1,6 +1,5 @@
 package org.larkspur.site.gateway;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.larkspur.protocol.Wire;
@@ -26,7 +25,6 @@ final class Heartbeats {
     private Optional<Wire.Beat> last = Optional.empty();
     private boolean greeted;
     private long holdersStored;
-    private List<Wire.Holders.OfDataset> furtherHolders = List.of();
     private Status reported = new Status(-1, Wire.Heartbeat.getDefaultInstance());
 
     /** @param linkIsStuck while it holds no heartbeat is sent, since the site cannot deliver its answers */
@@ -37,8 +35,7 @@ final class Heartbeats {
         this.outbox = outbox;
     }
 
-    synchronized void storedHolders(long revision, List<Wire.Holders.OfDataset> further) {
-        furtherHolders = further;
+    synchronized void storedHolders(long revision) {
         holdersStored = revision;
     }
 
@@ -51,7 +48,7 @@ final class Heartbeats {
         last = Optional.of(beat);
         site.lastLeader().hear(beat);
         if (site.waitsForADisk() || linkIsStuck.getAsBoolean()) {
-            if (beat.hasAnchor() || unanswered.isEmpty()) {
+            if (beat.getAsksForHolders() || unanswered.isEmpty()) {
                 unanswered = Optional.of(beat);
             }
             return;
@@ -76,6 +73,9 @@ final class Heartbeats {
             if (isFirst) {
                 heartbeat.setLedger(site.ledger().progress().encode());
             }
+            if (beat.getAsksForHolders()) {
+                heartbeat.addAllHolders(site.holders().all());
+            }
             if (!greeted) {
                 greeted = true;
                 site.lastLeader().read().ifPresent(heartbeat::setLastLeader);
@@ -89,7 +89,6 @@ final class Heartbeats {
         return Wire.Heartbeat.newBuilder()
                 .setFence(fence)
                 .setHoldersStored(holdersStored)
-                .addAllFurtherHolders(furtherHolders)
                 .setScanBytesPerSecond(gauges.scanBytesPerSecond())
                 .setFlopsPerSecond(gauges.flopsPerSecond())
                 .setMemoryBytes(gauges.rowMemoryBudgetBytes())

@@ -22,24 +22,60 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Which sites hold each of this site's datasets, as leaders have told it. A name leaves a list only when a leader is sure that it should,
- * so the list outlasts a ledger that has forgotten a holder. The file has a checksum, and then a line for each dataset.
+ * so the list outlasts a ledger that has forgotten a holder. It is kept on both disks, and a name on either counts.
+ * A file has a checksum, and then a line for each dataset.
  */
 final class HolderLists {
     private static final Logger LOG = LoggerFactory.getLogger(HolderLists.class);
 
-    private final Path file;
-    private volatile Map<DatasetName, Set<SiteId>> lists = Map.of();
-    private boolean failing;
+    private final Copy onMarkDisk;
+    private final Copy onStateDisk;
+    private volatile Map<DatasetName, Set<SiteId>> lists;
 
-    HolderLists(Path markFolder) {
-        file = markFolder.resolve("holders");
-        try {
-            if (Files.exists(file)) {
-                lists = decode(Files.readString(file));
+    /** One disk's file. */
+    private static final class Copy {
+        private final Path file;
+        private Map<DatasetName, Set<SiteId>> stored = Map.of();
+        private boolean failing;
+
+        Copy(Path folder) {
+            file = folder.resolve("holders");
+            try {
+                if (Files.exists(file)) {
+                    stored = decode(Files.readString(file));
+                }
+            } catch (IOException | IllegalArgumentException e) {
+                LOG.warn("{} is of no use, and is written again: {}", file, e.getMessage());
             }
-        } catch (IOException | IllegalArgumentException e) {
-            LOG.warn("{} is of no use until a leader has been heard: {}", file, e.getMessage());
         }
+
+        boolean write(Map<DatasetName, Set<SiteId>> next, String otherwise) {
+            try {
+                if (!next.equals(stored)) {
+                    Durable.write(file, encode(next).getBytes(StandardCharsets.UTF_8));
+                    stored = next;
+                }
+                failing = false;
+            } catch (IOException e) {
+                if (!failing) {
+                    LOG.error("{} until {} can be written: {}", otherwise, file, e.toString());
+                }
+                failing = true;
+            }
+            return !failing;
+        }
+    }
+
+    HolderLists(Path markFolder, Path stateFolder) {
+        onMarkDisk = new Copy(markFolder);
+        onStateDisk = new Copy(stateFolder);
+        Map<DatasetName, Set<SiteId>> union = new TreeMap<>();
+        for (Copy copy : List.of(onMarkDisk, onStateDisk)) {
+            copy.stored.forEach((dataset, sites) ->
+                    union.computeIfAbsent(dataset, _ -> new TreeSet<>()).addAll(sites));
+        }
+        lists = union;
+        keep(union);
     }
 
     /** The holders of any of the datasets that are not among a job's sites. */
@@ -50,46 +86,36 @@ final class HolderLists {
         return holders;
     }
 
-    /** The holders that this site knows of, and the leader's ledger does not. */
-    List<Wire.Holders.OfDataset> beyond(Wire.Holders news) {
-        return news.getListsList().stream()
-                .map(told -> Wire.Holders.OfDataset.newBuilder()
-                        .setDataset(told.getDataset())
-                        .addAllSites(
-                                leftOutBy(sitesNamed(told.getSitesList()), Set.of(new DatasetName(told.getDataset())))
-                                        .stream()
-                                        .map(SiteId::name)
-                                        .toList())
+    List<Wire.Holders.OfDataset> all() {
+        return lists.entrySet().stream()
+                .map(list -> Wire.Holders.OfDataset.newBuilder()
+                        .setDataset(list.getKey().name())
+                        .addAllSites(list.getValue().stream().map(SiteId::name).toList())
                         .build())
-                .filter(further -> further.getSitesCount() > 0)
                 .toList();
     }
 
     /** @return whether the news is on disk */
     synchronized boolean store(Wire.Holders news) {
         Set<SiteId> settled = sitesNamed(news.getSettledList());
-        Map<DatasetName, Set<SiteId>> next = new TreeMap<>(lists);
+        Map<DatasetName, Set<SiteId>> next = new TreeMap<>();
+        lists.keySet().forEach(dataset -> next.put(dataset, leftOutBy(settled, Set.of(dataset))));
         for (Wire.Holders.OfDataset told : news.getListsList()) {
-            DatasetName dataset = new DatasetName(told.getDataset());
-            Set<SiteId> holders = leftOutBy(settled, Set.of(dataset));
+            Set<SiteId> holders = next.computeIfAbsent(new DatasetName(told.getDataset()), _ -> new TreeSet<>());
             holders.addAll(sitesNamed(told.getSitesList()));
             holders.addAll(sitesNamed(told.getRememberedList()));
-            next.put(dataset, holders);
         }
-        if (next.equals(lists)) {
-            return true;
+        next.values().removeIf(Set::isEmpty);
+        return keep(next);
+    }
+
+    private boolean keep(Map<DatasetName, Set<SiteId>> next) {
+        if (!onMarkDisk.write(next, "No job opens here")) {
+            return false;
         }
-        try {
-            Durable.write(file, encode(next).getBytes(StandardCharsets.UTF_8));
-            lists = next;
-            failing = false;
-        } catch (IOException e) {
-            if (!failing) {
-                LOG.error("No job opens here until {} can be written: {}", file, e.toString());
-            }
-            failing = true;
-        }
-        return !failing;
+        onStateDisk.write(next, "The lists of holders have no second copy");
+        lists = next;
+        return true;
     }
 
     private static String encode(Map<DatasetName, Set<SiteId>> lists) {

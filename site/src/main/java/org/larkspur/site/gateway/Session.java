@@ -208,7 +208,7 @@ final class Session {
             if (!site.holders().store(news)) {
                 return false;
             }
-            heartbeats.storedHolders(news.getRevision(), site.holders().beyond(news));
+            heartbeats.storedHolders(news.getRevision());
         }
         return true;
     }
