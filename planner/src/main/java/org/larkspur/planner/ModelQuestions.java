@@ -127,7 +127,8 @@ public final class ModelQuestions {
         return covered.contains(kindOf(aggregate));
     }
 
-    private static List<Object> kindOf(LogisticAggregate aggregate) {
+    /** All of an aggregate that the questions depend on. */
+    public static List<Object> kindOf(LogisticAggregate aggregate) {
         return List.of(aggregate.model(), aggregate.isLoss(), aggregate.binaryLabel(), aggregate.mostScore());
     }
 

@@ -1,10 +1,13 @@
 package org.larkspur.planner.approval;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.planner.ModelQuestions;
 import org.larkspur.planner.approval.PossibleFragments.Sent;
@@ -22,6 +25,10 @@ final class PossiblePaths {
     private final SiteGroups groups;
     private final LogisticReader reader = new LogisticReader();
     private final Set<List<LogisticModel>> paired = new HashSet<>();
+
+    /** Every turn of a loop gives the same, and a wide design's take long to work out. */
+    private final Map<List<Object>, List<Fragment>> examples = new HashMap<>();
+
     private Optional<Gradient> lastGradient = Optional.empty();
     private Optional<LogisticAggregate> lastLoss = Optional.empty();
 
@@ -52,13 +59,19 @@ final class PossiblePaths {
     }
 
     private List<Sent> aheadOf(Gradient gradient, List<LogisticAggregate> losses) {
-        ModelQuestions questions = new ModelQuestions(gradient.read.model(), gradient.origin, groups);
-        if (!questions.cover(gradient.read) || !losses.stream().allMatch(questions::cover)) {
-            return List.of();
-        }
-        return questions.examples().stream()
+        List<Object> kinds = Stream.concat(Stream.of(gradient.read), losses.stream())
+                .<Object>map(ModelQuestions::kindOf)
+                .toList();
+        return examples.computeIfAbsent(kinds, _ -> examplesOf(gradient, losses)).stream()
                 .map(fragment ->
                         new Sent(fragment, gradient.origin.line(), gradient.turn, true, Optional.of(gradient.written)))
                 .toList();
+    }
+
+    private List<Fragment> examplesOf(Gradient gradient, List<LogisticAggregate> losses) {
+        ModelQuestions questions = new ModelQuestions(gradient.read.model(), gradient.origin, groups);
+        return questions.cover(gradient.read) && losses.stream().allMatch(questions::cover)
+                ? questions.examples()
+                : List.of();
     }
 }
