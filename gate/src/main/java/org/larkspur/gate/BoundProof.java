@@ -5,11 +5,13 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.bounds.Interval;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.view.ColumnStatistics;
@@ -26,18 +28,29 @@ public final class BoundProof {
     private static final double SLACK = 0x1p-30;
 
     private final DatasetStatistics datasets;
+    private final Predicate<DatasetName> withoutInfinities;
     private final Map<RowExpr, ColumnView> views;
     private final Map<RowExpr, Interval> intervals = new IdentityHashMap<>();
 
-    private BoundProof(DatasetStatistics datasets, Map<RowExpr, ColumnView> views) {
+    /** Of the cells that are not NaN. */
+    private final Map<RowExpr, Interval> present = new IdentityHashMap<>();
+
+    private BoundProof(
+            DatasetStatistics datasets, Predicate<DatasetName> withoutInfinities, Map<RowExpr, ColumnView> views) {
         this.datasets = datasets;
+        this.withoutInfinities = withoutInfinities;
         this.views = views;
     }
 
-    /** Empty if the fragment needs a pass. */
-    public static Optional<Verdict> settle(Rules rules, DatasetStatistics datasets, Fragment fragment) {
+    /**
+     * Empty if the fragment needs a pass.
+     *
+     * @param withoutInfinities the datasets whose cells are known to be finite or missing
+     */
+    public static Optional<Verdict> settle(
+            Rules rules, DatasetStatistics datasets, Predicate<DatasetName> withoutInfinities, Fragment fragment) {
         return Bound.countedBy(fragment)
-                .filter(bound -> fragment.cohort().filters().isEmpty() && holds(datasets, bound))
+                .filter(bound -> fragment.cohort().filters().isEmpty() && holds(datasets, withoutInfinities, bound))
                 .map(_ -> {
                     ReleaseGate gate = new ReleaseGate(rules, 1, 1, Optional.empty());
                     gate.everyRow(0, datasets.rows(fragment.cohort().base()));
@@ -46,19 +59,20 @@ public final class BoundProof {
     }
 
     /** The fragment, or one with the same answer that only counts the cohort. */
-    public static Fragment simplify(DatasetStatistics datasets, Fragment fragment) {
+    public static Fragment simplify(
+            DatasetStatistics datasets, Predicate<DatasetName> withoutInfinities, Fragment fragment) {
         return Bound.countedBy(fragment)
-                .filter(bound -> !fragment.cohort().filters().isEmpty() && holds(datasets, bound))
+                .filter(bound -> holds(datasets, withoutInfinities, bound))
                 .map(_ -> Bound.countOfAll(fragment.cohort()))
                 .orElse(fragment);
     }
 
-    private static boolean holds(DatasetStatistics datasets, Bound bound) {
+    public static boolean holds(DatasetStatistics datasets, Predicate<DatasetName> withoutInfinities, Bound bound) {
         List<RowExpr> nodes = RowExpr.inputsFirst(List.of(bound.value()));
         if (nodes.stream().anyMatch(node -> node.op() instanceof RowOp.Keep)) {
             return false;
         }
-        BoundProof proof = new BoundProof(datasets, ViewFinder.among(nodes));
+        BoundProof proof = new BoundProof(datasets, withoutInfinities, ViewFinder.among(nodes));
         nodes.stream().filter(node -> !proof.views.containsKey(node)).forEach(proof::intervalOf);
         return proof.intervalOf(bound.value()).size() <= bound.limit();
     }
@@ -69,16 +83,48 @@ public final class BoundProof {
         if (interval == null) {
             ColumnView view = views.get(node);
             if (view != null) {
-                interval = Arrays.stream(columnsOf(view)).reduce(Interval::or).orElseThrow();
+                interval = hull(view, false);
             } else if (node.op() instanceof RowOp.Product(Matrix factor) && views.containsKey(node.input(0))) {
-                interval = product(columnsOf(views.get(node.input(0))), factor);
+                interval = product(columnsOf(views.get(node.input(0)), false), factor);
             } else {
                 interval = Interval.of(
                         node, node.inputs().stream().map(this::intervalOf).toList());
             }
+            if (Interval.fillsMissing(node) && presentIn(node.input(2)).isFinite()) {
+                interval = intervalOf(node.input(1)).or(presentIn(node.input(2)));
+            } else if (view == null
+                    && !interval.isFinite()
+                    && keepsGaps(node.op().unperturbed())) {
+                present.put(
+                        node,
+                        Interval.of(
+                                node,
+                                node.inputs().stream().map(this::presentIn).toList()));
+            }
             intervals.put(node, interval);
         }
         return interval;
+    }
+
+    private Interval presentIn(RowExpr node) {
+        ColumnView view = views.get(node);
+        return view == null
+                ? present.getOrDefault(node, intervalOf(node))
+                : present.computeIfAbsent(
+                        node,
+                        _ -> hull(view, view.dataset().filter(withoutInfinities).isPresent()));
+    }
+
+    /** Whether a NaN among its inputs gives NaN, or else what some number in its place would. */
+    private static boolean keepsGaps(RowOp op) {
+        return op instanceof RowOp.Select
+                || op instanceof RowOp.Concat
+                || op instanceof RowOp.Unary
+                || op instanceof RowOp.Binary;
+    }
+
+    private Interval hull(ColumnView view, boolean skipsGaps) {
+        return Arrays.stream(columnsOf(view, skipsGaps)).reduce(Interval::or).orElseThrow();
     }
 
     private static Interval product(Interval[] columns, Matrix factor) {
@@ -93,7 +139,7 @@ public final class BoundProof {
         return Interval.upTo(largest);
     }
 
-    private Interval[] columnsOf(ColumnView view) {
+    private Interval[] columnsOf(ColumnView view, boolean skipsGaps) {
         Interval[] columns = new Interval[view.cols()];
         Arrays.setAll(
                 columns,
@@ -102,13 +148,14 @@ public final class BoundProof {
                         : column(
                                 datasets.statistics(view.dataset().orElseThrow(), view.columns()[col]),
                                 view.shifts()[col],
-                                view.scales()[col]));
+                                view.scales()[col],
+                                skipsGaps));
         return columns;
     }
 
-    private static Interval column(ColumnStatistics cells, double shift, double scale) {
+    private static Interval column(ColumnStatistics cells, double shift, double scale, boolean skipsGaps) {
         double slack = SLACK * Math.abs(shift);
-        return cells.nonFinite() > 0 || cells.size() > SafeRange.LARGEST
+        return (cells.nonFinite() > 0 && !skipsGaps) || cells.size() > SafeRange.LARGEST
                 ? Interval.UNKNOWN
                 : Interval.around(scale * (cells.min() - shift - slack), scale * (cells.max() - shift + slack));
     }

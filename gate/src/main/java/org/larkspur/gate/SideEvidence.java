@@ -1,6 +1,7 @@
 package org.larkspur.gate;
 
 import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
 import org.larkspur.kernels.scan.ColumnRanges;
 import org.larkspur.kernels.scan.RowPanel;
 
@@ -34,21 +35,31 @@ public final class SideEvidence {
                 .sum();
     }
 
+    /** A tile's cells, a column at a time, and by their row in its panel. */
+    public interface TileCells {
+        IntToDoubleFunction column(int col);
+
+        static TileCells of(RowPanel panel) {
+            return col -> row -> panel.get(row, col);
+        }
+    }
+
     /**
      * All the threads of a pass add to the same one, since one each would multiply its memory.
      *
      * @param ofTile the ranges of these very rows
      */
-    public synchronized void add(RowPanel panel, int[] panelRows, int count, ColumnRanges ofTile) {
+    public synchronized void add(TileCells cells, int[] panelRows, int count, ColumnRanges ofTile) {
         rows += count;
         ranges.merge(ofTile);
         for (int col = 0; col < varieties.length; col++) {
             Variety variety = varieties[col];
             if (ofTile.least(col) == ofTile.greatest(col)) {
                 variety.add(ofTile.least(col), count);
-            } else {
+            } else if (!variety.varied()) {
+                IntToDoubleFunction column = cells.column(col);
                 for (int i = 0; i < count && !variety.varied(); i++) {
-                    variety.add(panel.get(panelRows[i], col), 1);
+                    variety.add(column.applyAsDouble(panelRows[i]), 1);
                 }
             }
         }

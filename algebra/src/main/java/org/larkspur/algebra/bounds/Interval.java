@@ -61,8 +61,10 @@ public record Interval(double low, double high) {
         };
     }
 
-    private static boolean fillsMissing(RowExpr choice) {
-        return choice.input(0).equals(choice.input(2).map(UnaryOp.IS_NAN));
+    /** Whether the step gives its second input where its third is NaN, and its third elsewhere. */
+    public static boolean fillsMissing(RowExpr choice) {
+        return choice.op() instanceof RowOp.Choose
+                && choice.input(0).equals(choice.input(2).map(UnaryOp.IS_NAN));
     }
 
     /** Of the cells that are not NaN. */

@@ -138,8 +138,10 @@ record ColumnForm(CellTerm curve, Bounds inner, Affine affine, CellTerm bare, Bo
     private double before(double cell) {
         double x = cell / affine.scale + affine.shift;
         double back = (x - affine.shift) * affine.scale;
-        boolean near =
-                !affine.scalesExactly() && cell != 0 && Double.isFinite(cell) && Math.abs(back - cell) <= MOST_PLACES_MOVED * Math.ulp(cell);
+        boolean near = !affine.scalesExactly()
+                && cell != 0
+                && Double.isFinite(cell)
+                && Math.abs(back - cell) <= MOST_PLACES_MOVED * Math.ulp(cell);
         if (cell == outer.fill) {
             return inner.fill;
         } else if (Double.isFinite(cell) && outer.low != outer.high && (cell == outer.low || cell == outer.high)) {

@@ -9,6 +9,11 @@ public record Design(List<PreparedColumn> columns) {
         return new Design(new DesignFinder().columnsOf(value));
     }
 
+    /** The most heap that {@link #of} takes for a value with these nodes. */
+    public static long mostBytes(List<RowExpr> nodes) {
+        return DesignFinder.mostBytes(nodes);
+    }
+
     public int cols() {
         return columns.size();
     }

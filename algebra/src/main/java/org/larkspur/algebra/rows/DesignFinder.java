@@ -15,9 +15,12 @@ import org.larkspur.algebra.UnaryOp;
 /** One run of {@link Design#of}: it follows each column through the recipe's steps, for as long as it keeps a {@link ColumnForm}. */
 final class DesignFinder {
     /** A recipe with more cells in all its steps is not looked into. */
-    private static final int MOST_CELLS = 1 << 16;
+    private static final int MOST_CELLS = 1 << 15;
 
     private static final int MOST_STEPS_OF_A_COLUMN = 64;
+
+    /** A cell with its form and its terms. */
+    private static final int BYTES_OF_A_CELL = 320;
 
     private final Map<RowExpr, Cell[]> cells = new HashMap<>();
 
@@ -57,6 +60,14 @@ final class DesignFinder {
             }
         }
         return Arrays.stream(cellsOf(value)).map(Cell::prepared).toList();
+    }
+
+    static long mostBytes(List<RowExpr> nodes) {
+        long cells = nodes.stream()
+                .filter(node -> goesByColumn(node.op()))
+                .mapToLong(RowExpr::cols)
+                .sum();
+        return BYTES_OF_A_CELL * Math.min(cells, MOST_CELLS);
     }
 
     private static boolean goesByColumn(RowOp op) {

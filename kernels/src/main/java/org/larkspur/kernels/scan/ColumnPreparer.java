@@ -8,6 +8,7 @@ import java.nio.ByteOrder;
 import java.util.List;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorShuffle;
 import org.larkspur.algebra.rows.PreparedColumn;
 
@@ -38,6 +39,12 @@ public final class ColumnPreparer {
     private final int[] places;
     private final VectorShuffle<Double>[] orders;
     private final double[] numbers;
+    private final int[] positions;
+
+    /** For each column, where its numbers begin. */
+    private final int[] numbersAt;
+
+    private final int first;
 
     /**
      * @param positions for each column, the panel's. They are quickest in rising order
@@ -45,13 +52,16 @@ public final class ColumnPreparer {
      */
     @SuppressWarnings("unchecked")
     public ColumnPreparer(int[] positions, List<PreparedColumn> columns, int first) {
+        this.positions = positions;
+        numbersAt = new int[positions.length];
+        this.first = first;
         int[] firsts = firstsOfVectors(positions);
         starts = new int[firsts.length - 1];
         places = new int[starts.length];
         orders = (VectorShuffle<Double>[]) new VectorShuffle<?>[starts.length];
         numbers = new double[NUMBERS * starts.length];
         for (int vector = 0; vector < starts.length; vector++) {
-            starts[vector] = positions[firsts[vector]];
+            starts[vector] = positions[firsts[vector]] / LANES * LANES;
             places[vector] = first + firsts[vector];
             int[] order = new int[LANES];
             for (int lane = 0; lane < LANES; lane++) {
@@ -59,6 +69,7 @@ public final class ColumnPreparer {
                 PreparedColumn column = columns.get(index);
                 int at = vector * NUMBERS + lane;
                 order[lane] = positions[index] - starts[vector];
+                numbersAt[index] = at;
                 numbers[at + LOW] = column.low();
                 numbers[at + HIGH] = column.high();
                 numbers[at + FILL] = column.fill();
@@ -73,8 +84,7 @@ public final class ColumnPreparer {
     private static int[] firstsOfVectors(int[] positions) {
         IntStream.Builder firsts = IntStream.builder().add(0);
         for (int first = 0, index = 1; index < positions.length; index++) {
-            int lane = positions[index] - positions[first];
-            if (index - first == LANES || lane < 0 || lane >= LANES) {
+            if (index - first == LANES || positions[index] / LANES != positions[first] / LANES) {
                 firsts.add(index);
                 first = index;
             }
@@ -84,10 +94,10 @@ public final class ColumnPreparer {
 
     /** Takes the panel's rows that are listed from {@code from} on. The first goes to {@code at}, and each next a stride on. */
     public void prepare(RowPanel curves, int[] rows, int from, int count, double[] out, int at, int stride) {
-        for (int first = 0; first < count; first += ROWS_AT_ONCE) {
-            int end = Math.min(count, first + ROWS_AT_ONCE);
+        for (int top = 0; top < count; top += ROWS_AT_ONCE) {
+            int end = Math.min(count, top + ROWS_AT_ONCE);
             for (int vector = 0; vector < starts.length; vector++) {
-                prepare(curves, rows, from + first, from + end, vector, out, at + first * stride, stride);
+                prepare(curves, rows, from + top, from + end, vector, out, at + top * stride, stride);
             }
         }
     }
@@ -114,11 +124,78 @@ public final class ColumnPreparer {
 
     /** Each of the listed rows goes to the row of the same number. */
     public void prepare(RowPanel curves, int[] rows, int count, RowPanel out) {
-        for (int first = 0; first < count; first += ROWS_AT_ONCE) {
+        for (int top = 0; top < count; top += ROWS_AT_ONCE) {
             for (int vector = 0; vector < starts.length; vector++) {
-                prepare(curves, rows, first, Math.min(count, first + ROWS_AT_ONCE), vector, out);
+                prepare(curves, rows, top, Math.min(count, top + ROWS_AT_ONCE), vector, out);
             }
         }
+    }
+
+    /** The place after its last column's. */
+    public int end() {
+        return first + positions.length;
+    }
+
+    /** One cell, by its place. */
+    public double cell(RowPanel curves, int row, int place) {
+        double x = curves.get(row, positions[place - first]);
+        int at = numbersAt[place - first];
+        double bounded = Double.doubleToRawLongBits(x) == GAP_BITS
+                ? numbers[at + FILL]
+                : Math.min(Math.max(x, numbers[at + LOW]), numbers[at + HIGH]);
+        return (bounded - numbers[at + SHIFT]) * numbers[at + SCALE];
+    }
+
+    /** Sets the totals at its places to those of the listed rows' cells, or of their squares. */
+    public void total(RowPanel curves, int[] rows, int count, boolean squared, ColumnTotals out) {
+        for (int vector = 0; vector < starts.length; vector++) {
+            total(curves, rows, count, vector, squared ? 1 : 0, out);
+        }
+    }
+
+    private void total(RowPanel curves, int[] rows, int count, int vector, double squared, ColumnTotals out) {
+        DoubleVector low = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + LOW);
+        DoubleVector high = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + HIGH);
+        DoubleVector fill = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + FILL);
+        DoubleVector shift = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SHIFT);
+        DoubleVector scale = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SCALE);
+        DoubleVector zero = DoubleVector.zero(SPECIES);
+        DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+        DoubleVector floor = DoubleVector.broadcast(SPECIES, Lanes.FAINT);
+        VectorMask<Double> squares = one.eq(squared);
+        DoubleVector least = DoubleVector.broadcast(SPECIES, Double.POSITIVE_INFINITY);
+        DoubleVector greatest = DoubleVector.broadcast(SPECIES, Double.NEGATIVE_INFINITY);
+        DoubleVector sum = zero;
+        DoubleVector lost = zero;
+        DoubleVector zeros = zero;
+        DoubleVector faint = zero;
+        VectorShuffle<Double> order = orders[vector];
+        MemorySegment cells = curves.cells();
+        int start = starts[vector];
+        for (int i = 0; i < count; i++) {
+            DoubleVector x = Lanes.load(cells, curves.offsetOf(rows[i]), start).rearrange(order);
+            x = x.blend(low, x.lt(low))
+                    .blend(high, high.lt(x))
+                    .blend(fill, x.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES))
+                    .sub(shift)
+                    .mul(scale);
+            x = x.mul(x, squares);
+            DoubleVector after = sum.add(x);
+            DoubleVector taken = after.sub(sum);
+            lost = lost.add(sum.sub(after.sub(taken)).add(x.sub(taken)));
+            sum = after;
+            least = least.blend(x, x.lt(least));
+            greatest = greatest.blend(x, greatest.lt(x));
+            zeros = zeros.add(one, x.eq(zero));
+            faint = faint.add(one, x.abs().lt(floor));
+        }
+        int place = places[vector];
+        sum.intoArray(out.sums, place);
+        lost.intoArray(out.lost, place);
+        least.intoArray(out.ranges.least, place);
+        greatest.intoArray(out.ranges.greatest, place);
+        zeros.intoArray(out.ranges.zeros, place);
+        faint.intoArray(out.ranges.faint, place);
     }
 
     /** The same loop again, since the compiler boxes a vector that a method of this size returns. */

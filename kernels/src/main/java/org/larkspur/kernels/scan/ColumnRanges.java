@@ -8,10 +8,10 @@ import jdk.incubator.vector.DoubleVector;
 
 /** Each column's least and greatest cell, which are NaN if any cell is, and how many of its cells are zero or faint. */
 public final class ColumnRanges {
-    private final double[] least;
-    private final double[] greatest;
-    private final double[] zeros;
-    private final double[] faint;
+    final double[] least;
+    final double[] greatest;
+    final double[] zeros;
+    final double[] faint;
 
     public ColumnRanges(int cols) {
         int length = Lanes.padded(cols);

@@ -152,7 +152,9 @@ public final class RowPanel implements AutoCloseable {
         MemorySegment window = window(row, 0);
         for (int col = 0; col < cols; col += Lanes.LANES) {
             DoubleVector x = Lanes.load(window, col);
-            x.mul(x).intoMemorySegment(window, (long) (col & (MOST_COLUMNS - 1)) * Double.BYTES, ByteOrder.LITTLE_ENDIAN);
+            x.mul(x)
+                    .intoMemorySegment(
+                            window, (long) (col & (MOST_COLUMNS - 1)) * Double.BYTES, ByteOrder.LITTLE_ENDIAN);
         }
     }
 

@@ -4,7 +4,6 @@ import static org.larkspur.kernels.scan.Lanes.LANES;
 import static org.larkspur.kernels.scan.Lanes.SPECIES;
 
 import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;

@@ -24,7 +24,6 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.gate.BoundProof;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.Rules;
@@ -51,6 +50,7 @@ public final class Evaluator implements AutoCloseable {
     private final RowMemory memory;
     private final SharedScan scan;
     private final Scan passes;
+    private final BoundProofs bounds;
     private final SharedAggregates aggregates;
     private final MomentService moments;
     private final SlowPaths slowPaths;
@@ -76,6 +76,7 @@ public final class Evaluator implements AutoCloseable {
         PlainAggregates plain = new PlainAggregates(passes);
         slowPaths = plain.slowPaths();
         doubtful = new DoubtfulBlocks(passes);
+        bounds = new BoundProofs(plain);
         aggregates = new SharedAggregates(plain);
         moments = new MomentService(passes, plain, memory.work());
     }
@@ -138,8 +139,7 @@ public final class Evaluator implements AutoCloseable {
         for (int i = 0; i < verdicts.length; i++) {
             int index = i;
             Fragment fragment = fragments.get(i);
-            Optional<Verdict> atOnce =
-                    inspections.get(i).objection().or(() -> BoundProof.settle(request.rules(), request, fragment));
+            Optional<Verdict> atOnce = inspections.get(i).objection().or(() -> bounds.settle(request, fragment));
             if (atOnce.isPresent()) {
                 verdicts[i] = atOnce.get();
             } else if (PlanMemory.restsOnMoments(fragment)) {
@@ -156,13 +156,8 @@ public final class Evaluator implements AutoCloseable {
             List<Fragment> own = indices.stream().map(fragments::get).toList();
             CompletableFuture<Void> done = plans.add(
                     own,
-                    () -> aggregates
-                            .evaluate(
-                                    request,
-                                    cohort,
-                                    own.stream()
-                                            .map(fragment -> BoundProof.simplify(request, fragment))
-                                            .toList())
+                    () -> bounds.simplify(request, own)
+                            .thenCompose(simpler -> aggregates.evaluate(request, cohort, simpler))
                             .thenAccept(found -> {
                                 for (int i = 0; i < indices.size(); i++) {
                                     verdicts[indices.get(i)] = found.get(i);

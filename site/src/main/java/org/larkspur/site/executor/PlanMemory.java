@@ -10,6 +10,7 @@ import java.util.Set;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.Design;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.filter.InnerFilter;
@@ -30,6 +31,10 @@ public final class PlanMemory {
     private static final int BYTES_OF_A_COLUMN = 40;
     /** A column of an operand that is folded: its view again, its place, and its shifts in a computed table. */
     private static final int BYTES_OF_A_FOLDED_COLUMN = 96;
+    /** What a computed one takes besides: its five numbers, in vectors that may be half empty. */
+    private static final int BYTES_OF_A_PREPARED_COLUMN = 256;
+    /** A design is found before its thread does anything else, so an ordinary one does not grow with the work in hand. */
+    private static final long BYTES_OF_ANY_THREAD = 2 << 20;
     /** The number of a cell that is in doubt. */
     private static final int BYTES_OF_A_CELL = 8;
 
@@ -124,11 +129,17 @@ public final class PlanMemory {
                         : 0;
             }
         }
+        boolean prepares = false;
         for (RowExpr operand : folded) {
+            if (operand.cols() > 1 && !views.contains(operand)) {
+                prepares = true;
+                bytes += (long) BYTES_OF_A_PREPARED_COLUMN * operand.cols();
+            }
             bytes += operand.cols() > 1
                     ? (long) BYTES_OF_A_FOLDED_COLUMN * operand.cols() + Double.BYTES * widestDataset
                     : 0;
         }
+        bytes += prepares ? Math.max(0, Design.mostBytes(nodes) - BYTES_OF_ANY_THREAD) : 0;
         return bytes + InnerFilter.mostBytes(nodes);
     }
 }

@@ -1,6 +1,5 @@
 package org.larkspur.site.scan;
 
-import org.larkspur.kernels.scan.ColumnPreparer;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.scan.ColumnPreparer;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.store.Table;
 

@@ -1,9 +1,7 @@
 package org.larkspur.site.scan;
 
 import java.util.Arrays;
-import org.larkspur.algebra.SafeRange;
 import org.larkspur.kernels.scan.RowPanel;
-import org.larkspur.kernels.scan.VectorFunctions;
 
 /** One thread's rows of a {@link DerivedTable} on its tile. A row is computed when a cohort first needs it. */
 final class DerivedPanel implements AutoCloseable {

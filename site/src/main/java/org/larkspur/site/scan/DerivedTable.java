@@ -1,16 +1,16 @@
 package org.larkspur.site.scan;
 
-import org.larkspur.algebra.UnaryOp;
-import org.larkspur.algebra.rows.Perturbation;
-import org.larkspur.kernels.scan.RowNoise;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.scan.Lanes;
+import org.larkspur.kernels.scan.RowNoise;
 import org.larkspur.kernels.scan.VectorFunctions;
 import org.larkspur.site.scan.RowFormula.Instruction;
 import org.larkspur.site.store.Table;

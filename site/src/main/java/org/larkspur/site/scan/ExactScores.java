@@ -68,7 +68,8 @@ final class ExactScores {
                 .filter(col -> col != ColumnView.CONSTANT)
                 .toArray();
         return isPlain(folded.view())
-                && !(folded.source() instanceof PreparedTable table && table.layout().rescaled())
+                && !(folded.source() instanceof PreparedTable table
+                        && table.layout().rescaled())
                 && Arrays.stream(folded.columns().shifts()).allMatch(shiftOrPivot -> shiftOrPivot == 0)
                 && Arrays.stream(stored).distinct().count() == stored.length;
     }

@@ -1,12 +1,12 @@
 package org.larkspur.site.scan;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.filter.FilterTallies;

@@ -1,12 +1,12 @@
 package org.larkspur.site.scan;
 
-import org.larkspur.kernels.scan.RowPanel;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.view.ColumnView;
+import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.store.Table;
 
 /** Columns whose values an accumulator needs, on every tile, in an array. */
@@ -190,7 +190,8 @@ sealed interface Operand {
 
         @Override
         public Prepared select(int[] chosen) {
-            return new Prepared(table, Arrays.stream(chosen).map(col -> places[col]).toArray());
+            return new Prepared(
+                    table, Arrays.stream(chosen).map(col -> places[col]).toArray());
         }
 
         @Override

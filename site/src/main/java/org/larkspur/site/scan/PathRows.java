@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -106,9 +105,7 @@ record PathRows(List<PathRows.Part> parts, RowExpr label, RowExpr weight, RowExp
     }
 
     private static int widthOf(List<Part> parts) {
-        return parts.isEmpty()
-                ? 0
-                : parts.getLast().first() + parts.getLast().width();
+        return parts.isEmpty() ? 0 : parts.getLast().first() + parts.getLast().width();
     }
 
     private static void place(Part part, int[] at, int[] places) {
@@ -168,7 +165,9 @@ record PathRows(List<PathRows.Part> parts, RowExpr label, RowExpr weight, RowExp
     }
 
     List<PreparedTable> preparedTables() {
-        return parts.stream().flatMap(part -> part.side().preparedTables().stream()).toList();
+        return parts.stream()
+                .flatMap(part -> part.side().preparedTables().stream())
+                .toList();
     }
 
     /** One thread's batches, each of which it hands on when it is full. */
@@ -221,7 +220,14 @@ record PathRows(List<PathRows.Part> parts, RowExpr label, RowExpr weight, RowExp
                     table.prepare(tile, from, count, design, at + first, PathBatch.STRIP);
                 case Packed(WideSide.Folded(FoldedView view), ColumnPacker packer, int _, int[] targets) ->
                     packer.pack(
-                            tile.panel(view), tile.panelRows().list(), from, count, design, targets, at, PathBatch.STRIP);
+                            tile.panel(view),
+                            tile.panelRows().list(),
+                            from,
+                            count,
+                            design,
+                            targets,
+                            at,
+                            PathBatch.STRIP);
                 case Packed packed ->
                     packed.packer().pack(values, from, count, design, packed.targets(), at, PathBatch.STRIP);
             }

@@ -2,7 +2,6 @@ package org.larkspur.site.scan;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntConsumer;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PathCertificate;

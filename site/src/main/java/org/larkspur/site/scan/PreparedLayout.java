@@ -1,6 +1,5 @@
 package org.larkspur.site.scan;
 
-import org.larkspur.algebra.SafeRange;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.ColumnCurve;
 import org.larkspur.algebra.rows.Design;
@@ -102,7 +102,8 @@ record PreparedLayout(List<PreparedLayout.Run> runs, int[] places, int firstCons
                 if (found.isPresent()) {
                     shaped.computeIfAbsent(found.get().shape(), _ -> new ArrayList<>())
                             .add(new Use(column, found.get().column()));
-                } else if (curve.isConstant() && SafeRange.contains(columns.get(column).scale())) {
+                } else if (curve.isConstant()
+                        && SafeRange.contains(columns.get(column).scale())) {
                     constants.add(column);
                 } else {
                     int position = others.computeIfAbsent(curve, _ -> own(marked(curve.column(), curve.gaps())));
@@ -142,8 +143,9 @@ record PreparedLayout(List<PreparedLayout.Run> runs, int[] places, int firstCons
         private boolean addRun(RowExpr curves, List<Use> uses, boolean shared) {
             Optional<RowFormula> formula = RowFormula.ofAnyWidth(curves);
             if (formula.isPresent()) {
-                List<Use> rising =
-                        uses.stream().sorted(Comparator.comparingInt(Use::position)).toList();
+                List<Use> rising = uses.stream()
+                        .sorted(Comparator.comparingInt(Use::position))
+                        .toList();
                 ColumnPreparer preparer = new ColumnPreparer(
                         rising.stream().mapToInt(Use::position).toArray(),
                         rising.stream().map(use -> columns.get(use.column)).toList(),

@@ -1,6 +1,5 @@
 package org.larkspur.site.scan;
 
-import org.larkspur.algebra.rows.Perturbation;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.scan.Lanes;
@@ -120,8 +120,8 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
     /** Whether every pass gives the same bits. */
     boolean isRepeatable() {
         return code.stream()
-                .noneMatch(
-                        step -> step instanceof Instruction.Perturbed || (step instanceof Instruction.Unary unary && !VectorFunctions.isExact(unary.function())));
+                .noneMatch(step -> step instanceof Instruction.Perturbed
+                        || (step instanceof Instruction.Unary unary && !VectorFunctions.isExact(unary.function())));
     }
 
     @Override

@@ -111,7 +111,8 @@ final class Splitter {
         if (parts.isEmpty()) {
             return Optional.empty();
         }
-        return PreparedTable.of(RowExpr.concat(parts), request).map(FoldedView::of)
+        return PreparedTable.of(RowExpr.concat(parts), request)
+                .map(FoldedView::of)
                 .map(view -> {
                     List<Folded> folded = new ArrayList<>(split.folded());
                     folded.add(new Folded(view, at.build().toArray()));

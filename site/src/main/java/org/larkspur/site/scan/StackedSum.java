@@ -16,6 +16,7 @@ import org.larkspur.gate.StackedEvidence;
 import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.scan.ColumnProducts;
 import org.larkspur.kernels.scan.ColumnRanges;
+import org.larkspur.kernels.scan.ColumnTotals;
 import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.VectorStack;
@@ -221,6 +222,9 @@ final class StackedSum implements Summation {
                 schedule.add(tile -> turn(narrowValues.apply(tile), tile.count()));
             }
             switch (wide) {
+                case WideSide.Folded(FoldedView view)
+                when narrow.isOne() && view.source() instanceof PreparedTable table ->
+                    schedule.add(tile -> sumPrepared(tile, table));
                 case WideSide.Folded(FoldedView view) -> joinStack(schedule, view);
                 case WideSide.Copied _ -> schedule.add(this::sumAlone);
             }
@@ -230,7 +234,7 @@ final class StackedSum implements Summation {
             if (seen != null) {
                 SurveyedColumns surveyed = SurveyedColumns.of(view);
                 schedule.add(tile -> seen.add(
-                        tile.panel(surveyed.source(), surveyed.columns()),
+                        SideEvidence.TileCells.of(tile.panel(surveyed.source(), surveyed.columns())),
                         tile.panelRows().list(),
                         tile.count(),
                         tile.ranges(surveyed)));
@@ -254,10 +258,27 @@ final class StackedSum implements Summation {
             }
         }
 
+        /** Only the first tiles are written to a panel. */
+        private void sumPrepared(Tile tile, PreparedTable table) {
+            ColumnTotals sums = table.totals(tile);
+            if (seen != null) {
+                seen.add(col -> table.column(tile, col), tile.panelRows().list(), tile.count(), sums.ranges());
+            }
+            if (partials[0].seeksPairs()) {
+                totals[0].pair(tile.panel(table), tile.panelRows(), weights[0]);
+            }
+            partials[0].expect(weights[0], tile.count());
+            partials[0].addCompensated(sums);
+        }
+
         private void sumAlone(Tile tile) {
             RowPanel panel = tile.panel(wideValues.apply(tile), wide.panelCols());
             PanelRows rows = tile.firstRows();
-            seen.add(panel, rows.list(), rows.count(), ColumnRanges.of(panel, rows.list(), rows.count()));
+            seen.add(
+                    SideEvidence.TileCells.of(panel),
+                    rows.list(),
+                    rows.count(),
+                    ColumnRanges.of(panel, rows.list(), rows.count()));
             for (int k = 0; k < partials.length; k++) {
                 if (partials[k].seeksPairs()) {
                     totals[k].pair(panel, rows, weights[k]);

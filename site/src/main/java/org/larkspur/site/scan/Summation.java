@@ -1,7 +1,6 @@
 package org.larkspur.site.scan;
 
 import java.util.List;
-import java.util.Optional;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.ReleaseGate;
 

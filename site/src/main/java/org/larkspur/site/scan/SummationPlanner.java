@@ -132,7 +132,8 @@ final class SummationPlanner {
             case PanelSource.Stored(Table table) ->
                 Optional.of(
                         RowExpr.source(table.holding().dataset(), table.cols()).lineage());
-            case PreparedTable table -> Optional.of(table).filter(PreparedTable::isRepeatable).map(PreparedTable::lineage);
+            case PreparedTable table ->
+                Optional.of(table).filter(PreparedTable::isRepeatable).map(PreparedTable::lineage);
         };
         return columns.map(lineage -> new ScanStatistics.Side(
                 cohort, lineage, source instanceof PanelSource.Stored, surveyed.columns(), request.rules()));

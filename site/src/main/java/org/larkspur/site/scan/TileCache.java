@@ -164,6 +164,9 @@ final class TileCache implements AutoCloseable {
     }
 
     private DerivedPanel derived(DerivedTable table) {
+        if (derived.getFirst().holds(table)) {
+            return derived.getFirst();
+        }
         int index = 0;
         while (index < derived.size() - 1
                 && !derived.get(index).holds(table)

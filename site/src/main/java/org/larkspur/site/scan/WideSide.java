@@ -3,7 +3,6 @@ package org.larkspur.site.scan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PanelColumns;

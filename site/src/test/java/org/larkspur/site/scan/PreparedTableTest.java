@@ -14,9 +14,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.bounds.Bound;
+import org.larkspur.algebra.fragment.Answer;
+import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.Cohort;
@@ -24,7 +29,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
 
 /** Products with transformed columns give what the script's own steps give, and are judged as those are. */
-class DerivedTableTest {
+class PreparedTableTest {
     private static final int ROWS = 2500;
     private static final int COLS = 60;
     private static final RowExpr X = RowExpr.source(LOANS, COLS);
@@ -69,6 +74,17 @@ class DerivedTableTest {
         return x.zip(BinaryOp.SUBTRACT, row(x.cols(), -1, 1)).zip(BinaryOp.DIVIDE, row(x.cols(), 0.5, 2));
     }
 
+    private static RowExpr logarithms(RowExpr x) {
+        return zip(x.map(UnaryOp.IS_NAN).choose(RowExpr.ONE, x), BinaryOp.ADD, 9)
+                .map(UnaryOp.LOG);
+    }
+
+    private RowExpr meanFilled(RowExpr x) {
+        RowExpr gaps = x.map(UnaryOp.IS_NAN);
+        return clipped(gaps.choose(RowExpr.constant(0), x))
+                .zip(BinaryOp.ADD, gaps.zip(BinaryOp.MULTIPLY, row(x.cols(), -0.1, 0.1)));
+    }
+
     private static RowExpr range(RowExpr x, int first, int end) {
         return x.select(IntStream.range(first, end).toArray());
     }
@@ -102,6 +118,14 @@ class DerivedTableTest {
                 cbind(own, zip(own, BinaryOp.POWER, 2), own.map(UnaryOp.TANH), X.select(COLS - 1)),
                 cbind(imputed(range(X, 0, 18)), clean.times(table(COLS, 2, (_, _) -> random.nextDouble()))),
                 clean.zip(BinaryOp.ADD, Y),
+                standardized(logarithms(clipped(range(X, 2, 50)))),
+                zip(standardized(meanFilled(range(X, 4, 44))), BinaryOp.POWER, 2),
+                cbind(
+                        logarithms(range(X, 0, 20)),
+                        RowExpr.ONE,
+                        own,
+                        range(X, 0, 5).map(UnaryOp.IS_NAN),
+                        zip(range(own, 0, 9), BinaryOp.MAX, 0)),
                 cleanedInALoop());
         Cohort half = where(zip(X.select(COLS - 1), BinaryOp.GREATER, 0));
 
@@ -191,6 +215,62 @@ class DerivedTableTest {
         assertThat(ComputedView.of(cbind(standardized(range(clean, 2, 40)), RowExpr.ONE))
                         .base())
                 .isEqualTo(clean);
+    }
+
+    @Test
+    void jobsWithTheirOwnColumnsCapsAndFillsShareTheirCurves() {
+        assertThat(curvesOf(standardized(clipped(imputed(range(X, 2, 40))))))
+                .hasSize(1)
+                .isEqualTo(curvesOf(cbind(meanFilled(range(X, 20, 55)), RowExpr.ONE)))
+                .isEqualTo(curvesOf(cleanedInALoop()));
+        assertThat(curvesOf(cbind(logarithms(range(X, 0, 20)), imputed(range(X, 20, 50)))))
+                .containsExactly(
+                        curvesOf(logarithms(X.zip(BinaryOp.MIN, row(COLS, 1, 2))))
+                                .getFirst(),
+                        curvesOf(imputed(X)).getFirst());
+    }
+
+    private static List<RowFormula> curvesOf(RowExpr design) {
+        return PreparedLayout.of(design).orElseThrow().runs().stream()
+                .map(PreparedLayout.Run::formula)
+                .toList();
+    }
+
+    @Test
+    void theLogarithmOfANegativeCellIsNotFilledAsAGapIs() {
+        open((row, col) -> col == 5 && row % 9 == 0 ? -20 : usualCell(col));
+        RowExpr score = logarithms(X).times(table(COLS, 1, (_, _) -> random.nextDouble()));
+
+        assertThat(((Cells) lender.answer(new Fragment.Sums(EVERYONE, score.map(UnaryOp.IS_NAN))))
+                        .values()
+                        .get(0, 0))
+                .isEqualTo(Math.ceilDiv(ROWS, 9));
+        lender.assertAnswers(new Fragment.Sums(EVERYONE, logarithms(X)));
+    }
+
+    @Test
+    void boundsOnFilledColumnsTakeOnePassForAllJobs() {
+        open((_, col) -> usualCell(col));
+        lender.assertAnswers(new Bound(imputed(X), 1e60).count(EVERYONE));
+        long scanned = lender.evaluator().gauges().scannedBytes();
+
+        lender.assertAnswers(new Bound(standardized(meanFilled(X)), 1e60).count(EVERYONE));
+        lender.assertAnswers(new Bound(imputed(zip(X, BinaryOp.ADD, 9).map(UnaryOp.LOG)), 1e60).count(EVERYONE));
+        assertThat(lender.evaluator().gauges().scannedBytes()).isEqualTo(scanned);
+        lender.assertAnswers(new Bound(imputed(X), 2.5).count(EVERYONE));
+        lender.assertAnswers(new Bound(clipped(range(X, 0, 20)), 1e60).count(EVERYONE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {9, ROWS})
+    void anInfinityIsNoGapToABound(int every) {
+        open((row, col) -> col == 5 && row % every == 0 ? Double.NEGATIVE_INFINITY : usualCell(col));
+        for (RowExpr design : List.of(imputed(X), logarithms(X))) {
+            Answer count = lender.answer(new Bound(design, 1e60).count(EVERYONE));
+            assertThat(count instanceof Cells cells && Bound.isConfirmedBy(cells.values(), ROWS))
+                    .isFalse();
+        }
+        lender.assertAnswers(new Bound(imputed(range(X, 10, 50)), 1e60).count(EVERYONE));
     }
 
     @Test
