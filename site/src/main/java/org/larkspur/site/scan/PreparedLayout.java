@@ -94,7 +94,7 @@ record PreparedLayout(List<PreparedLayout.Run> runs, int[] places, int firstCons
 
         PreparedLayout build() {
             Map<CurveShape, List<Use>> shaped = new LinkedHashMap<>();
-            Map<ColumnCurve, Integer> others = new HashMap<>();
+            Map<RowExpr, Integer> others = new HashMap<>();
             List<Integer> constants = new ArrayList<>();
             for (int column = 0; column < columns.size(); column++) {
                 ColumnCurve curve = columns.get(column).curve();
@@ -106,7 +106,8 @@ record PreparedLayout(List<PreparedLayout.Run> runs, int[] places, int firstCons
                         && SafeRange.contains(columns.get(column).scale())) {
                     constants.add(column);
                 } else {
-                    int position = others.computeIfAbsent(curve, _ -> own(marked(curve.column(), curve.gaps())));
+                    RowExpr cells = columns.get(column).fills() ? marked(curve.column(), curve.gaps()) : curve.column();
+                    int position = others.computeIfAbsent(cells, this::own);
                     ownUses.add(new Use(column, position));
                 }
             }
@@ -123,12 +124,15 @@ record PreparedLayout(List<PreparedLayout.Run> runs, int[] places, int firstCons
                     && all.cols() <= Math.min(RowFormula.MOST_COLUMNS, MOST_COMPUTED_IN_VAIN * stored.length);
             if (!common || !addRun(marked(shape.curvesOf(all), shape.gapsOf(all)), uses, true)) {
                 RowExpr some = all.select(stored);
-                int first = own(marked(shape.curvesOf(some), shape.gapsOf(some)));
+                boolean fills =
+                        uses.stream().anyMatch(use -> columns.get(use.column).fills());
+                int first = own(fills ? marked(shape.curvesOf(some), shape.gapsOf(some)) : shape.curvesOf(some));
                 uses.forEach(
                         use -> ownUses.add(new Use(use.column, first + Arrays.binarySearch(stored, use.position))));
             }
         }
 
+        /** With their gaps as a {@link ColumnPreparer} knows them. */
         private static RowExpr marked(RowExpr curves, RowExpr gaps) {
             return gaps.map(UnaryOp.IS_NAN).choose(RowExpr.constant(ColumnPreparer.GAP), curves);
         }

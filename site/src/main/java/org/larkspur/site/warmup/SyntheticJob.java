@@ -12,7 +12,9 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.PathPoints;
 import org.larkspur.algebra.fragment.PathTerms;
 import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
 
 /** The steps of one model fit. Its number decides its cohort, its columns and how its loop is written. */
@@ -35,7 +37,11 @@ final class SyntheticJob {
         this.random = new SplittableRandom(number);
         // As in life, a few cohorts have most of the jobs.
         this.cohort = cohort(Integer.numberOfTrailingZeros(number + 1) % COHORTS);
-        this.features = number % 8 == 4 || number % 8 == 1 ? cleaned(x) : x;
+        this.features = switch (number % 8) {
+            case 1 -> cleaned(x);
+            case 4 -> logarithms(x, new RowOp.Unary(UnaryOp.LOG));
+            default -> x;
+        };
         this.design = design();
     }
 
@@ -50,6 +56,13 @@ final class SyntheticJob {
         return List.of(
                 new Fragment.Sums(cohort, RowExpr.ONE),
                 new Fragment.Sums(cohort, design),
+                new Fragment.Sums(
+                        cohort,
+                        logarithms(
+                                x,
+                                new RowOp.Perturbed(
+                                        new RowOp.Unary(UnaryOp.LOG),
+                                        new Perturbation(number % 2, number % 4 > 1, false)))),
                 new Fragment.Sums(cohort, design.zip(BinaryOp.POWER, RowExpr.constant(2))));
     }
 
@@ -104,6 +117,11 @@ final class SyntheticJob {
     private static RowExpr cleaned(RowExpr x) {
         RowExpr filled = x.map(UnaryOp.IS_NAN).choose(RowExpr.ONE, x);
         return filled.zip(BinaryOp.MAX, RowExpr.constant(-0.9)).zip(BinaryOp.MIN, RowExpr.constant(100.5));
+    }
+
+    private static RowExpr logarithms(RowExpr x, RowOp log) {
+        RowExpr filled = x.map(UnaryOp.IS_NAN).choose(RowExpr.ONE, x);
+        return RowExpr.of(log, List.of(filled.zip(BinaryOp.ADD, RowExpr.constant(2))));
     }
 
     private RowExpr design() {
