@@ -40,15 +40,15 @@ def descend(x, y, iterations, step, reg, momentum=0.0, nesterov=False, decay=0.0
     return beta, losses
 
 
-def line_search(x, y, iterations, reg):
+def line_search(x, y, iterations, reg, first_step=1.0, shrink=0.5, share=0.5):
     def objective(beta):
         return log_loss(x @ beta, y) + reg / 2 * np.sum(beta**2)
 
     beta = np.zeros((x.shape[1], 1))
     for _ in range(iterations):
-        gradient, step, current = x.T @ (sigmoid(x @ beta) - y) / len(x) + reg * beta, 1.0, objective(beta)
-        while objective(beta - step * gradient) > current - 0.5 * step * np.sum(gradient**2):
-            step /= 2
+        gradient, step, current = x.T @ (sigmoid(x @ beta) - y) / len(x) + reg * beta, first_step, objective(beta)
+        while objective(beta - step * gradient) > current - share * step * np.sum(gradient**2):
+            step *= shrink
         beta = beta - step * gradient
     return beta
 

@@ -17,9 +17,9 @@ from ...harness.data import LoanData
 from ...tests.privacy.approvals import admitting_only, approve_all
 from . import figures, timeline
 from .burst import run_burst
-from .jobs import Job, Logistic
+from .jobs import Job, Pca, Ridge
 from .lenders import deal_to_lenders, lender_of_rows
-from .mixes import CLEANED, MISSING_SHARE, MIXES, mix
+from .mixes import CLEANED, FITS, MISSING_SHARE, MIXES, mix
 from .plot import plot_of_waits
 from .pooled import pooled_batch
 from .scripts import submission
@@ -36,8 +36,8 @@ def parse_options() -> argparse.Namespace:
     add("--seed", type=int, default=1, help="decides the data and the jobs")
     add("--book", choices=("dense", "tape"), default="dense", help="tape has cents, counts, flags, gaps and few defaults")
     add("--caps", choices=("own", "agreed"), default="own", help="on the tape: each job draws its caps, or all agree")
-    add("--mix", choices=(*MIXES, CLEANED), default="burst")
-    add("--jobs", type=int, help="default: 200, or 80 for the descent mix")
+    add("--mix", choices=(*MIXES, CLEANED, FITS), default="burst")
+    add("--jobs", type=int, help="default: 200, but 80 for the descent mix and 30 for the fits")
     add("--iterations", type=int, default=300, help="of each logistic job")
     add("--coordinators", type=int, default=3)
     add("--lenders", type=int, help="deal the rows evenly to so many; default: 14 uneven ones, and 3 partners")
@@ -53,13 +53,15 @@ def parse_options() -> argparse.Namespace:
     # from a machine under other load. Turn it on to compare builds on the same data. See journal/0047.
     add("--skip-pooled", action="store_true", help="take the pooled answers and time from an earlier run in --data")
     options = parser.parse_args()
-    options.jobs = options.jobs or (80 if options.mix == "descent" else 200)
+    options.jobs = options.jobs or {"descent": 80, FITS: 30}.get(options.mix, 200)
     if options.jobs < 3 or options.iterations < 1:
         parser.error("it takes at least 3 jobs and 1 iteration")
     if options.book == "tape" and options.mix == CLEANED:
         parser.error("on the tape every mix fills gaps, so take another mix")
     if options.lenders is not None and (options.lenders < 1 or options.book == "tape"):
         parser.error("--lenders takes 1 or more, and the dense book")
+    if options.kill and options.mix == FITS:
+        parser.error("--kill waits for the middle of a plain descent, so take another mix")
     if not all("=" in each for each in options.force):
         parser.error("--force takes a choice and its alternative, such as loops=step")
     options.force = dict(each.split("=", 1) for each in options.force)
@@ -71,7 +73,7 @@ def parse_options() -> argparse.Namespace:
 def fewest_rows_at_gate(data: LoanData, jobs: list[Job], lenders: int | None) -> int:
     """A gradient at zero is the same for all who defaulted and for all who did not, so each side counts."""
     lender, label = lender_of_rows(data, lenders), data["defaults"][:, 0].astype(int)
-    cohorts = {job.design.cohort for job in jobs if isinstance(job, Logistic)}
+    cohorts = {job.design.cohort for job in jobs if not isinstance(job, Ridge | Pca)}
     side, sides = 2 * lender + label, 2 * (lender.max() + 1)
     return min(np.bincount(side[cohort.mask(data["loans"])], minlength=sides).min() for cohort in cohorts)
 

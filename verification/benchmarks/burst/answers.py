@@ -1,14 +1,15 @@
 """The jobs' answers on the pooled rows, as fast as we can get them from NumPy."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import numpy as np
 from scipy import sparse
 
 from .cores import Cores
-from .jobs import DENSE_COLUMNS, Design, Job, Logistic, Pca, Ridge
+from .jobs import DENSE_COLUMNS, MOST_NEWTON_STEPS, NEWTON_CONVERGED
+from .jobs import Design, Job, LineSearch, Logistic, Newton, Pca, Ridge
 from .rows import Caps, Rows, Selection
 
 NO_CAPS = np.full(DENSE_COLUMNS, np.inf)
@@ -30,11 +31,13 @@ def pooled_answers(cores: Cores, jobs: list[Job], block_rows: Callable[[int], in
                     solved[job] = solvers.submit(_ridge, job, matrix.moments(job.design, gram=True))
                 elif isinstance(job, Pca):
                     solved[job] = solvers.submit(_pca, job, matrix.moments(job.design, gram=True))
-            stack = sorted((job for job in members if isinstance(job, Logistic)), key=lambda job: not job.monitored)
-            if stack:
-                moments = [matrix.moments(job.design, gram=False) for job in stack]
-                cores.total(Rows.stack, [(_rows(job.design), _caps(job.design)) for job in stack], block_rows(len(stack)))
-                answers |= dict(zip(stack, _logistic(stack, moments, cores), strict=True))
+                elif isinstance(job, Newton):
+                    answers[job] = _newton(job, matrix.moments(job.design, gram=False), cores)
+            descents = sorted((job for job in members if isinstance(job, Logistic)), key=lambda job: not job.monitored)
+            if descents:
+                answers |= zip(descents, _logistic(descents, _Stack(descents, matrix, cores, block_rows)), strict=True)
+            if searches := [job for job in members if isinstance(job, LineSearch)]:
+                answers |= zip(searches, _search(searches, _Stack(searches, matrix, cores, block_rows)), strict=True)
     answers |= {job: answer.result() for job, answer in solved.items()}
     return [answers[job] for job in jobs]
 
@@ -115,31 +118,76 @@ def _pca(job: Pca, own: _Moments) -> Answer:
     return {"variances": values[::-1][: job.k], "components": vectors[:, ::-1][:, : job.k]}
 
 
-def _logistic(jobs: list[Logistic], moments: list[_Moments], cores: Cores) -> list[Answer]:
-    """All the jobs in step, monitored ones first. Row j of each array is job j's, filled up with zeros."""
-    blocks = np.zeros((len(jobs), len(moments[0].sums), DENSE_COLUMNS + 1))
-    for block, own in zip(blocks, moments, strict=True):
-        block[:, : own.transform.shape[1]] = own.transform
-    transform = sparse.block_diag(list(map(sparse.csr_matrix, blocks)), format="csr")
-    transposed = transform.T.tocsr()
-    n = np.array([own.n for own in moments])
-    sums, with_defaults = np.array([(own.sums, own.with_defaults) for own in moments]).transpose(1, 0, 2)
-    step, decay, reg, momentum, nesterov = (
-        np.array([[float(getattr(job, name))] for job in jobs])
-        for name in ("step", "decay", "reg", "momentum", "nesterov")
-    )
+def _newton(job: Newton, own: _Moments, cores: Cores) -> Answer:
+    t = own.transform
+    beta = np.zeros(t.shape[1])
+    for _ in range(MOST_NEWTON_STEPS):
+        sums = cores.total(Rows.newton_sums, _rows(job.design), _caps(job.design), t @ beta) / own.n
+        hessian = t.T @ sums[1:] @ t + job.reg * np.eye(len(beta))
+        update = np.linalg.solve(hessian, t.T @ (own.with_defaults / own.n - sums[0]) - job.reg * beta)
+        beta = beta + update
+        if abs(update).max() <= NEWTON_CONVERGED:
+            break
+    return {"beta": beta}
+
+
+class _Stack:
+    """Logits that share their passes. Row j of each array is job j's, filled up with zeros."""
+
+    def __init__(self, jobs: Sequence[Job], matrix: _WorkingMatrix, cores: Cores, block_rows: Callable[[int], int]):
+        moments = [matrix.moments(job.design, gram=False) for job in jobs]
+        cores.total(Rows.stack, [(_rows(job.design), _caps(job.design)) for job in jobs], block_rows(len(jobs)))
+        self._cores, self._jobs = cores, jobs
+        self.widths = [own.transform.shape[1] for own in moments]
+        padded = (np.pad(own.transform, ((0, 0), (0, DENSE_COLUMNS + 1 - own.transform.shape[1]))) for own in moments)
+        self._transform = sparse.block_diag(list(map(sparse.csr_matrix, padded)), format="csr")
+        self._transposed = self._transform.T.tocsr()
+        self._n = np.array([[own.n] for own in moments])
+        self._sums, self._with_defaults = np.array([(own.sums, own.with_defaults) for own in moments]).swapaxes(0, 1)
+
+    def column(self, parameter: str) -> np.ndarray:
+        return np.array([[float(getattr(job, parameter))] for job in self._jobs])
+
+    def at(self, points: np.ndarray, monitored: int) -> tuple[np.ndarray, np.ndarray]:
+        """The mean losses, of the first so many jobs, and their gradients, of all. Neither has the penalty."""
+        raw = (self._transform @ points.ravel()).reshape(self._sums.shape)
+        expected, logs = np.split(self._cores.stacked_pass(raw, monitored), [-1], axis=1)
+        losses = logs + (raw * (self._sums - self._with_defaults)).sum(axis=1, keepdims=True)
+        gradients = (self._transposed @ (expected - self._with_defaults).ravel()).reshape(points.shape)
+        return losses / self._n, gradients / self._n
+
+
+def _logistic(jobs: list[Logistic], stack: _Stack) -> list[Answer]:
+    """All the jobs in step, monitored ones first."""
+    step, decay, reg, momentum, nesterov = map(stack.column, ("step", "decay", "reg", "momentum", "nesterov"))
     beta, velocity = np.zeros((2, len(jobs), DENSE_COLUMNS + 1))
-    losses = np.zeros((jobs[0].iterations, len(jobs)))
+    losses = np.zeros((jobs[0].iterations, len(jobs), 1))
     monitored = sum(job.monitored for job in jobs)
     for i in range(1, len(losses) + 1):
         point = beta + nesterov * momentum * velocity
-        raw = (transform @ point.ravel()).reshape(sums.shape)
-        expected, logs = np.split(cores.stacked_pass(raw, monitored), [-1], axis=1)
-        losses[i - 1] = (logs[:, 0] + np.einsum("ij,ij->i", raw, sums - with_defaults)) / n
-        gradient = (transposed @ (expected - with_defaults).ravel()).reshape(beta.shape) / n[:, None] + reg * point
-        velocity = momentum * velocity - step / (1 + decay * i) * gradient
+        losses[i - 1], gradient = stack.at(point, monitored)
+        velocity = momentum * velocity - step / (1 + decay * i) * (gradient + reg * point)
         beta = beta + velocity
     return [
-        {"beta": beta[j, : moments[j].transform.shape[1]]} | ({"losses": losses[:, j]} if job.monitored else {})
+        {"beta": beta[j, : stack.widths[j]]} | ({"losses": losses[:, j, 0]} if job.monitored else {})
         for j, job in enumerate(jobs)
     ]
+
+
+def _search(jobs: list[LineSearch], stack: _Stack) -> list[Answer]:
+    """Each pass tries one step of every job, and gives the gradient there in case it is taken."""
+    step, shrink, share, reg, left = map(stack.column, ("step", "shrink", "share", "reg", "iterations"))
+
+    def objective(points: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        losses, gradients = stack.at(points, len(jobs))
+        return losses + reg / 2 * (points**2).sum(axis=1, keepdims=True), gradients + reg * points
+
+    beta, rate = np.zeros((len(jobs), DENSE_COLUMNS + 1)), step
+    current, gradient = objective(beta)
+    while left.any():
+        point = beta - rate * gradient
+        trial, following = objective(point)
+        taken = (left > 0) & (trial <= current - share * rate * (gradient**2).sum(axis=1, keepdims=True))
+        beta, gradient = np.where(taken, point, beta), np.where(taken, following, gradient)
+        current, rate, left = np.where(taken, trial, current), np.where(taken, step, rate * shrink), left - taken
+    return [{"beta": beta[j, : stack.widths[j]]} for j in range(len(jobs))]

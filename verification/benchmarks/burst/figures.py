@@ -6,7 +6,7 @@ from collections import Counter
 from ...harness.api import Outcome
 from ...harness.error import TOLERANCE, worst_error
 from .burst import LARGEST_LENDER, Burst
-from .jobs import KINDS
+from .jobs import KINDS, OTHER_FITS
 from .mixes import Arrival
 from .pooled import MOST_DISTURBANCE, VALID_SHARE, PooledBatch
 
@@ -32,7 +32,7 @@ def of_jobs(arrivals: list[Arrival], outcomes: list[Outcome], answers: list[dict
         for arrival, outcome, answer in zip(arrivals, outcomes, answers, strict=True)
     ]
     errors = [job["error"] for job in jobs if job["error"] is not None]
-    groups = {"all": KINDS, **{kind: (kind,) for kind in KINDS}, "cg+pca": ("cg", "pca")}
+    groups = {"all": KINDS + OTHER_FITS, **{kind: (kind,) for kind in KINDS + OTHER_FITS}, "cg+pca": ("cg", "pca")}
     waits = {name: [job["wait"] for job in jobs if job["kind"] in kinds] for name, kinds in groups.items()}
     return {
         "waits": {

@@ -6,6 +6,7 @@ from .cohorts import Cohort
 
 DENSE_COLUMNS = 360
 WINSORISED_DEVIATIONS = 3
+NEWTON_CONVERGED, MOST_NEWTON_STEPS = 1e-8, 25
 
 
 @dataclass(frozen=True)
@@ -85,5 +86,31 @@ class Logistic:
     signed_labels: bool
 
 
-Job = Ridge | Pca | Logistic
+@dataclass(frozen=True)
+class LineSearch:
+    """A logit's descent from zero. Each step shrinks until the objective falls by that share of what its slope promises."""
+
+    kind = "search"
+    design: Design
+    style: Style
+    iterations: int
+    step: float
+    shrink: float
+    share: float
+    reg: float
+
+
+@dataclass(frozen=True)
+class Newton:
+    """A logit by Newton's method from zero, until no coefficient moves by more than `NEWTON_CONVERGED`."""
+
+    kind = "newton"
+    design: Design
+    style: Style
+    reg: float
+    solver: str  # of each step: cg, or solve with the whole Hessian
+
+
+Job = Ridge | Pca | Logistic | LineSearch | Newton
 KINDS = (Ridge.kind, Pca.kind, Logistic.kind)
+OTHER_FITS = (LineSearch.kind, Newton.kind)

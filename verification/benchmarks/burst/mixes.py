@@ -5,10 +5,11 @@ from random import Random
 
 from . import cohorts
 from .cohorts import Cohort
-from .jobs import DENSE_COLUMNS, Design, Job, Logistic, Pca, Ridge, Style
+from .jobs import DENSE_COLUMNS, Design, Job, LineSearch, Logistic, Newton, Pca, Ridge, Style
 
 MIXES = ("burst", "unshared", "staggered", "descent")
 CLEANED = "cleaned"  # a further mix, on data with missing cells
+FITS = "fits"  # and one of logits by line search and by Newton's method
 MISSING_SHARE = 0.05
 FEWEST_COLUMNS = 300
 STAGGERED_GAP_SECONDS = 0.3
@@ -27,6 +28,8 @@ def mix(name: str, seed: int, count: int, iterations: int) -> list[Arrival]:
     pairs = list(zip(rows, _column_ranges(count, random)))
     if name == "descent":
         jobs = _logistic(pairs, iterations, random, plain=True)
+    elif name == FITS:
+        jobs = _line_searches(pairs[: count // 3], random) + _newton(pairs[count // 3 :], random)
     else:
         ridge, pca = round(0.4 * count), round(0.6 * count)
         jobs = _ridge(pairs[:ridge], random) + _pca(pairs[ridge:pca], random)
@@ -84,6 +87,32 @@ def _logistic(pairs, iterations: int, random: Random, plain: bool) -> list[Job]:
         )
         for design, style, method, monitored, signed_labels in choices
     ]
+
+
+def _line_searches(pairs, random: Random) -> list[Job]:
+    designs = _designs(pairs, random, intercept=[True, True, True, False])
+    return [
+        LineSearch(
+            design,
+            style,
+            iterations=random.randint(15, 40),
+            step=round(random.uniform(0.5, 4), 3),
+            shrink=round(random.uniform(0.3, 0.7), 3),
+            share=_log_uniform(-4, 0, random) / 2,
+            reg=_log_uniform(-5, -2, random),
+        )
+        for design, style in zip(designs, _styles(len(pairs), random, carried=[True, False]))
+    ]
+
+
+def _newton(pairs, random: Random) -> list[Job]:
+    count = len(pairs)
+    choices = zip(
+        _designs(pairs, random, intercept=[True, True, True, False]),
+        _styles(count, random, carried=[False]),
+        deal(["cg", "solve"], count, random),
+    )
+    return [Newton(design, style, _log_uniform(-4, -2, random), solver) for design, style, solver in choices]
 
 
 def _designs(pairs: list[tuple[Cohort, tuple]], random: Random, intercept: list[bool]) -> list[Design]:

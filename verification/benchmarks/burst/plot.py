@@ -9,6 +9,7 @@ from pathlib import Path
 WIDTH, HEIGHT = 760, 400
 LEFT, RIGHT, TOP, BOTTOM = 56, 740, 64, 356
 KINDS = {"cg": ("ridge CG", "#0072b2"), "pca": ("PCA", "#e69f00"), "logistic": ("logistic", "#009e73")}
+KINDS |= {"search": ("line search", "#56b4e9"), "newton": ("Newton", "#cc79a7")}
 INK, FAILED = "#333333", "#d55e00"
 
 
@@ -29,10 +30,10 @@ def plot_of_waits(result: dict, caption: str) -> str:
     for rank, job in enumerate(jobs):
         colour = KINDS[job["kind"]][1] if math.isfinite(job["wait"]) else FAILED
         parts.append(_rectangle(LEFT + rank * pitch, y(job["wait"]), 0.8 * pitch, BOTTOM - y(job["wait"]), colour))
-    for at, (kind, (name, colour)) in enumerate(KINDS.items()):
-        if kind in result["waits"]:
-            label = f"{name}, p99 {result['waits'][kind]['p99']:.1f} s"
-            parts += [_rectangle(LEFT + 190 * at, 35, 11, 11, colour), _text(LEFT + 190 * at + 17, 45, label)]
+    for at, kind in enumerate(kind for kind in KINDS if kind in result["waits"]):
+        name, colour = KINDS[kind]
+        label = f"{name}, p99 {result['waits'][kind]['p99']:.1f} s"
+        parts += [_rectangle(LEFT + 190 * at, 35, 11, 11, colour), _text(LEFT + 190 * at + 17, 45, label)]
     yardstick = f"pooled batch, {pooled['seconds']:.1f} s" + ("" if pooled["valid"] else " (not a valid yardstick)")
     parts += [_rule(y(pooled["seconds"]), INK, "6 4"), _text(LEFT + 6, y(pooled["seconds"]) - 6, yardstick)]
     parts.append(_text((LEFT + RIGHT) / 2, BOTTOM + 24, f"{len(jobs)} jobs, in order of wait", "middle"))

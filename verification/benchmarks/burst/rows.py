@@ -153,6 +153,19 @@ class Rows:
                 total += (transposed @ scores.ravel()).reshape(total.shape)
         return np.column_stack([total, logs])
 
+    def newton_sums(self, selection: Selection, caps: Caps, point: np.ndarray) -> np.ndarray:
+        """With p = sigmoid(x.point), a row with the sum of x p, and then the sum of x x' p (1 - p)."""
+        rows, sums = np.flatnonzero(self._inside(selection)), np.zeros((1 + len(point), len(point)))
+        for block in _blocks(len(rows), COPY_ROWS):
+            x = self._x[rows[block]]
+            if caps:
+                np.minimum(x[:, :DENSE_COLUMNS], caps, out=x[:, :DENSE_COLUMNS])
+            p = 1 / (1 + np.exp(-(x @ point)))
+            sums[0] += p @ x
+            x *= np.sqrt(p * (1 - p))[:, None]
+            sums[1:] += x.T @ x
+        return sums
+
     def cpu_seconds(self) -> np.ndarray:
         return np.array([time.process_time()])
 

@@ -1,6 +1,7 @@
 """Writes each job as its analyst would."""
 
-from .jobs import DENSE_COLUMNS, WINSORISED_DEVIATIONS, Design, Job, Logistic, Pca, Ridge, Style
+from .jobs import DENSE_COLUMNS, MOST_NEWTON_STEPS, NEWTON_CONVERGED, WINSORISED_DEVIATIONS
+from .jobs import Design, Job, LineSearch, Logistic, Newton, Pca, Ridge, Style
 
 CONVERGED = 1e-13
 MOST_CG_ITERATIONS = 1000
@@ -33,6 +34,13 @@ def submission(job: Job) -> tuple[str, dict]:
             outputs = ["beta", "losses"] if job.monitored else ["beta"]
             args = {"Y": "defaults", **parameters, **{name: name for name in outputs}}
             lines = _program(job, list(parameters), outputs, _logistic(job))
+        case LineSearch():
+            parameters = {name: getattr(job, name) for name in ("step", "shrink", "share", "reg")}
+            args = {"Y": "defaults", **parameters, "beta": "beta"}
+            lines = _program(job, list(parameters), ["beta"], _line_search(job))
+        case Newton():
+            args = {"Y": "defaults", "reg": job.reg, "beta": "beta"}
+            lines = _program(job, ["reg"], ["beta"], _newton(job))
     return "\n".join(lines) + "\n", {"X": "loans", **args}
 
 
@@ -196,3 +204,36 @@ def _logistic(job: Logistic) -> list[str]:
     if job.style.loop == "for":
         return lines + _block(f"for (i in 1:{job.iterations})", step)
     return lines + ["i = 1"] + _block(f"while (i <= {job.iterations})", step + ["i += 1"])
+
+
+def _line_search(job: LineSearch) -> list[str]:
+    carried, mask = job.style.carried, " * inside" * _masked(job.design)
+
+    def objective(name: str, score: str, beta: str) -> list[str]:
+        return [f"z = {score}", f"{name} = sum((log(1 + exp(z)) - y * z){mask}) / n + reg / 2 * sum(({beta}) ^ 2)"]
+
+    trial = objective("trial", "score - rate * change" if carried else "X %*% (beta - rate * g)", "beta - rate * g")
+    step = [f"miss = 1 / (1 + exp(-{'score' if carried else '(X %*% beta)'})) - y"]
+    step += [f"g = {_back(job, 'miss')} / n + reg * beta", *["change = X %*% g"] * carried, "rate = step", *trial]
+    step += _block("while (trial > current - share * rate * sum(g ^ 2))", ["rate = rate * shrink", *trial])
+    step += ["beta = beta - rate * g", *["score = score - rate * change"] * carried, "current = trial"]
+    lines = _start(job.style) + ["score = X %*% beta"] + objective("current", "score", "beta")
+    if job.style.loop == "for":
+        return lines + _block(f"for (i in 1:{job.iterations})", step)
+    return lines + ["i = 1"] + _block(f"while (i <= {job.iterations})", step + ["i += 1"])
+
+
+def _newton(job: Newton) -> list[str]:
+    step = ["p = 1 / (1 + exp(-(X %*% beta)))", "w = p * (1 - p)", f"r = {_back(job, '(y - p)')} / n - reg * beta"]
+    if job.solver == "solve":
+        penalty = "diag(matrix(reg, rows = ncol(X), cols = 1))"
+        step.append(f"update = solve({_back(job, '(X * w)')} / n + {penalty}, r)")
+    else:
+        turn = [f"q = {_back(job, '(w * (X %*% d))')} / n + reg * d", "alpha = rr / sum(d * q)"]
+        turn += ["update = update + alpha * d", "r = r - alpha * q", "previous = rr", "rr = sum(r * r)"]
+        turn += ["d = r + (rr / previous) * d", "i = i + 1"]
+        step += ["update = 0 * beta", "d = r", "rr = sum(r * r)", "target = rr * 1e-20", "i = 0"]
+        step += _block(f"while (i < {MOST_CG_ITERATIONS} & rr > target)", turn)
+    step += ["beta = beta + update", "moved = max(abs(update))", "steps = steps + 1"]
+    head = f"while (steps < {MOST_NEWTON_STEPS} & moved > {NEWTON_CONVERGED})"
+    return _start(job.style) + ["moved = 1.0", "steps = 0"] + _block(head, step)

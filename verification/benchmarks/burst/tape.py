@@ -11,7 +11,7 @@ import numpy as np
 
 from ...harness.data import LoanData
 from .cohorts import Cohort
-from .jobs import DENSE_COLUMNS, Job, Logistic, Pca, Preparation
+from .jobs import DENSE_COLUMNS, Job, Logistic, Newton, Pca, Preparation, Ridge
 from .mixes import Arrival, deal
 from .refusals import LenderRules
 
@@ -91,12 +91,13 @@ class _Screen:
                 self._paired[column] &= (pairs[column, self._paired] >= FEWEST_TERMS).all()
 
     def fitted(self, job: Job, preparation: Preparation) -> Job:
-        """A mean needs the count of the gaps, and a PCA every cell of X'X.
+        """A mean needs the count of the gaps, and a PCA or a Hessian every cell of X'X.
 
         With gaps as zeros, a sum over all the rows less one over the cohort gives the sum over the others.
         """
         usable = self._common & (self._common_outside if preparation.fill == "zero" else self._countable)
-        usable &= self._paired | (not isinstance(job, Pca))
+        whole = isinstance(job, Pca) or (isinstance(job, Newton) and job.solver == "solve")
+        usable &= self._paired | (not whole)
         usable &= np.isin(np.arange(DENSE_COLUMNS), job.design.columns)
         if preparation.tail == "cap" and not isinstance(job, Pca):
             self._drop_rare_pairs(job, usable)
@@ -108,9 +109,9 @@ class _Screen:
 
     def _drop_rare_pairs(self, job: Job, usable: np.ndarray) -> None:
         """No sum may be a polynomial in both columns of one. The column that is in most pairs goes first."""
-        if isinstance(job, Logistic):
+        if not isinstance(job, Ridge):
             usable &= ~self._rare_pairs[:-1, -1]
-            if not job.monitored or job.signed_labels:
-                return
+        if isinstance(job, Logistic) and (not job.monitored or job.signed_labels):
+            return
         while (pairs := (self._rare_pairs[:-1, :-1] & np.outer(usable, usable)).sum(axis=1)).any():
             usable[pairs.argmax()] = False

@@ -15,9 +15,9 @@ import pytest
 from ...benchmarks.burst import figures
 from ...benchmarks.burst.burst import run_burst
 from ...benchmarks.burst.cohorts import Cohort, shared_cohorts
-from ...benchmarks.burst.jobs import Logistic, Pca, Ridge
+from ...benchmarks.burst.jobs import LineSearch, Logistic, Newton, Pca, Ridge
 from ...benchmarks.burst.lenders import DATASETS, deal_to_lenders
-from ...benchmarks.burst.mixes import CLEANED, MISSING_SHARE, MIXES, mix
+from ...benchmarks.burst.mixes import CLEANED, FITS, MISSING_SHARE, MIXES, mix
 from ...benchmarks.burst.plot import plot_of_waits
 from ...benchmarks.burst.pooled import pooled_batch
 from ...benchmarks.burst.scripts import submission
@@ -80,9 +80,14 @@ def plain_numpy(job, book) -> dict:
             method = (job.iterations, job.step, job.reg, job.momentum, job.nesterov, job.decay)
             beta, losses = references.descend(x, book["defaults"][inside], *method)
             return {"beta": beta} | ({"losses": losses} if job.monitored else {})
+        case LineSearch():
+            method = (job.iterations, job.reg, job.step, job.shrink, job.share)
+            return {"beta": references.line_search(x, book["defaults"][inside], *method)}
+        case Newton():
+            return {"beta": references.newton(x, book["defaults"][inside], job.reg * len(x))[0]}
 
 
-@pytest.mark.parametrize("name, count, missing", [("burst", 100, 0), (CLEANED, 15, MISSING_SHARE)])
+@pytest.mark.parametrize("name, count, missing", [("burst", 100, 0), (CLEANED, 15, MISSING_SHARE), (FITS, 6, 0)])
 def test_the_pooled_batch_agrees_with_one_job_at_a_time(tmp_path, seed, name, count, missing):
     book = LoanData.generate(tmp_path, 8_000, seed, missing=missing)
     assert np.isnan(book["loans"][:, :360]).mean() == pytest.approx(missing, abs=0.005)
