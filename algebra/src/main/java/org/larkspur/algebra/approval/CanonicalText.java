@@ -65,6 +65,16 @@ public final class CanonicalText {
         return kind + " over " + fragment.cohort().base();
     }
 
+    /** The spellings that admit it. A kept table's product with several columns is only so many products with one. */
+    public static List<String> admitting(Fragment fragment) {
+        List<String> spellings = new ArrayList<>(List.of(of(fragment, true), of(fragment, false)));
+        if (fragment instanceof Fragment.KeptGramProduct(var cohort, var left, var right, var weight, Matrix factor)) {
+            Matrix anyColumn = Matrix.filled(factor.rows(), 1, 0);
+            spellings.add(of(new Fragment.KeptGramProduct(cohort, left, right, weight, anyColumn), false));
+        }
+        return spellings;
+    }
+
     private static String of(Matrix value, boolean bound) {
         String shape = value.rows() + "x" + value.cols();
         if (!bound) {

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.approval.Approval;
 import org.larkspur.algebra.approval.CanonicalText;
@@ -64,7 +63,7 @@ final class ApprovedShapes {
                 fragment.cohort().filters().stream().map(values::get).toList();
         List<Set<Integer>> operands =
                 fragment.operands().stream().map(values::get).toList();
-        boolean approved = Stream.of(CanonicalText.of(fragment, true), CanonicalText.of(fragment, false))
+        boolean approved = CanonicalText.admitting(fragment).stream()
                 .flatMap(kind -> aggregates.getOrDefault(kind, List.of()).stream())
                 .anyMatch(shape -> inOrder(shape.operands(), operands) && inAnyOrder(shape.filters(), filters));
         return approved ? Fit.APPROVED : Fit.NONE;

@@ -56,6 +56,23 @@ class ApprovedRangesTest {
         assertThat(screen.objectionTo(recalling, Set.of())).contains(new Verdict.Forgotten());
     }
 
+    @Test
+    void aKeptTableTakesSeveralColumnsAtOnceOnlyWhereItsFactorIsOpen() {
+        RowExpr rows = ABOVE.input(0);
+        Fragment one = new Fragment.KeptGramProduct(Cohort.allOf(LOANS), rows, rows, rows, Matrix.scalar(2));
+        Fragment three = new Fragment.KeptGramProduct(Cohort.allOf(LOANS), rows, rows, rows, Matrix.filled(1, 3, 2));
+        for (boolean bound : List.of(true, false)) {
+            ApprovedShapes shapes = new ApprovedShapes(new Approval(
+                    Subject.of("script", Map.of()),
+                    List.of(new Approval.Step(0, CanonicalText.of(rows.op(), true), List.of())),
+                    List.of(new Approval.Aggregate(CanonicalText.of(one, bound), List.of(), List.of(0, 0, 0)))));
+
+            assertThat(shapes.fit(one, Set.of(), Map.of())).isEqualTo(ApprovedShapes.Fit.APPROVED);
+            assertThat(shapes.fit(three, Set.of(), Map.of()))
+                    .isEqualTo(bound ? ApprovedShapes.Fit.NONE : ApprovedShapes.Fit.APPROVED);
+        }
+    }
+
     private static ApprovedShapes approved(boolean bound) {
         return new ApprovedShapes(new Approval(
                 Subject.of("script", Map.of()),
