@@ -86,14 +86,15 @@ final class BoundProofs {
         if (earlier != null) {
             return earlier;
         }
-        plain.evaluate(request, all, List.of(count)).whenComplete((verdicts, failure) -> {
+        return plain.evaluate(request, all, List.of(count)).handle((verdicts, failure) -> {
             if (request.cancelled()) {
                 withoutInfinities.asMap().remove(key, own);
             }
             own.complete(failure == null
                     && verdicts.getFirst() instanceof Cleared cleared
-                    && Bound.isConfirmedBy(((Cells) cleared.answer()).values(), rows));
+                    && cleared.answer() instanceof Cells found
+                    && Bound.isConfirmedBy(found.values(), rows));
+            return own.join();
         });
-        return own;
     }
 }
