@@ -20,6 +20,7 @@ import org.larkspur.kernels.dense.Cellwise;
 /** The steps of one model fit. Its number decides its cohort, its columns and how its loop is written. */
 final class SyntheticJob {
     private static final int COHORTS = 6;
+    private static final RowOp LOG = new RowOp.Unary(UnaryOp.LOG);
     private static final int POINTS_OF_A_PATH = 101;
 
     private final int number;
@@ -39,10 +40,10 @@ final class SyntheticJob {
         this.cohort = cohort(Integer.numberOfTrailingZeros(number + 1) % COHORTS);
         this.features = switch (number % 8) {
             case 1 -> cleaned(x);
-            case 4 -> logarithms(x, new RowOp.Unary(UnaryOp.LOG));
+            case 4 -> logarithms(x, LOG);
             default -> x;
         };
-        this.design = design();
+        this.design = design(features);
     }
 
     /** What a fit asks before its loop: the tables of moments, or else the count, the sums and the squares. */
@@ -53,16 +54,11 @@ final class SyntheticJob {
                     new Fragment.Moments(cohort, features, y, RowExpr.ONE),
                     new Fragment.Curvature(cohort, design, RowExpr.ONE));
         }
+        Perturbation how = new Perturbation(number % 2, number % 4 > 1, false);
         return List.of(
                 new Fragment.Sums(cohort, RowExpr.ONE),
                 new Fragment.Sums(cohort, design),
-                new Fragment.Sums(
-                        cohort,
-                        logarithms(
-                                x,
-                                new RowOp.Perturbed(
-                                        new RowOp.Unary(UnaryOp.LOG),
-                                        new Perturbation(number % 2, number % 4 > 1, false)))),
+                new Fragment.Sums(cohort, design(logarithms(x, new RowOp.Perturbed(LOG, how)))),
                 new Fragment.Sums(cohort, design.zip(BinaryOp.POWER, RowExpr.constant(2))));
     }
 
@@ -124,10 +120,10 @@ final class SyntheticJob {
         return RowExpr.of(log, List.of(filled.zip(BinaryOp.ADD, RowExpr.constant(2))));
     }
 
-    private RowExpr design() {
+    private RowExpr design(RowExpr columns) {
         List<RowExpr> ranges = new ArrayList<>();
         for (int first = 0; first < x.cols(); first += SyntheticRows.RUN) {
-            ranges.add(features.select(IntStream.range(first + number % 6, first + SyntheticRows.RUN - 4)
+            ranges.add(columns.select(IntStream.range(first + number % 6, first + SyntheticRows.RUN - 4)
                     .toArray()));
         }
         RowExpr design = RowExpr.concat(ranges);
