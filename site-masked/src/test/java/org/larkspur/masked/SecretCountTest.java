@@ -176,7 +176,8 @@ class SecretCountTest {
         Set<String> all = Set.of("*");
         Map<String, Map<String, List<String>>> cuts = Map.of("data", Map.of("c0", List.of("2300", "2600")));
         lender.adopt(new SitePolicy(
-                50, all, all, Set.of(), all, Set.of(), cuts, Set.of(), Map.of(), Map.of(), 0, 2, Map.of(), Map.of()));
+                50, all, all, Set.of(), all, Set.of(), cuts, Set.of(), Map.of(), Map.of(), 0, 2, Map.of(), Map.of(),
+                Map.of(), 8));
         lender.bring(DENSE, ONE, zip(NUMBER, BinaryOp.GREATER_OR_EQUAL, 2300));
         partner.bring(between(2550, 2800), ONE);
         assertThat(build().replies()).hasOnlyElementsOfType(Wire.Share.class);
@@ -232,7 +233,9 @@ class SecretCountTest {
                 0,
                 2,
                 Map.of(),
-                Map.of()));
+                Map.of(),
+                Map.of(),
+                8));
         lender.bring(DENSE, ONE, zip(RowExpr.of(new RowOp.RandomFold(4, 7), List.of(NUMBER)), BinaryOp.NOT_EQUAL, 1));
         partner.bring(between(2500, 3000), ONE);
         assertThat(build().replies()).hasOnlyElementsOfType(Wire.Share.class);

@@ -44,6 +44,10 @@ import org.larkspur.protocol.disk.JsonFile;
  * @param sharesBorrowersWith the partners that may learn who borrows here, or {@code "*"} for all, and how. There are usually none, because
  *     that is row-level data. Naming one gains joins on keys that are not one range of the partner's. See journal/5700
  * @param links for a partner's dataset, the lenders' dataset for each of whose rows it is to have one
+ * @param outcomes by dataset, the flags whose count may leave for any certified group of enough rows, however few of them it marks.
+ *     Naming one gains usable bins at a lender with few defaults. There are usually none, because such counts improve a guess at
+ *     one borrower's outcome. See journal/6600
+ * @param bins the most bins of one column in which an outcome is counted
  */
 public record SitePolicy(
         int threshold,
@@ -59,9 +63,13 @@ public record SitePolicy(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leastLenders,
         int keptVersions,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Sharing> sharesBorrowersWith,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> links) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> links,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> outcomes,
+        int bins) {
     static final int UNSTATED = 0;
     static final int USUALLY_KEPT = 2;
+    static final int USUAL_BINS = 8;
+    static final int MOST_BINS = 64;
 
     /** The consortium's promise, which no owner can weaken. */
     public static final int LEAST_THRESHOLD = 50;
@@ -88,6 +96,10 @@ public record SitePolicy(
         if (threshold < LEAST_THRESHOLD) {
             throw new IllegalArgumentException("the threshold must be at least " + LEAST_THRESHOLD);
         }
+        if (bins < 2 || bins > MOST_BINS) {
+            throw new IllegalArgumentException("\"bins\" must be from 2 to " + MOST_BINS + ", and is " + bins);
+        }
+        outcomes.forEach(SitePolicy::checkOutcomes);
         scripts = Set.copyOf(scripts);
         analysts = Set.copyOf(analysts);
         datasets = Set.copyOf(datasets);
@@ -128,32 +140,40 @@ public record SitePolicy(
                 UNSTATED,
                 USUALLY_KEPT,
                 Map.of(),
-                Map.of());
+                Map.of(),
+                Map.of(),
+                USUAL_BINS);
     }
 
     public static SitePolicy read(Path file) throws IOException {
         return JsonFile.read(
                 file,
                 SitePolicy.class,
-                Map.of(
-                        "dealers",
-                        Set.of(),
-                        "segments",
-                        Map.of(),
-                        "fold_seeds",
-                        Set.of(),
-                        "derived",
-                        Map.of(),
-                        "weights",
-                        Map.of(),
-                        "least_lenders",
-                        UNSTATED,
-                        "kept_versions",
-                        USUALLY_KEPT,
-                        "shares_borrowers_with",
-                        Map.of(),
-                        "links",
-                        Map.of()));
+                Map.ofEntries(
+                        Map.entry("dealers", Set.of()),
+                        Map.entry("segments", Map.of()),
+                        Map.entry("fold_seeds", Set.of()),
+                        Map.entry("derived", Map.of()),
+                        Map.entry("weights", Map.of()),
+                        Map.entry("least_lenders", UNSTATED),
+                        Map.entry("kept_versions", USUALLY_KEPT),
+                        Map.entry("shares_borrowers_with", Map.of()),
+                        Map.entry("links", Map.of()),
+                        Map.entry("outcomes", Map.of()),
+                        Map.entry("bins", USUAL_BINS)));
+    }
+
+    private static void checkOutcomes(String dataset, List<String> columns) {
+        if (dataset.equals(ALL) || columns.contains(ALL)) {
+            throw new IllegalArgumentException("\"outcomes\" takes no \"*\": name each dataset and column");
+        }
+        if (columns.stream().anyMatch(String::isBlank) || Set.copyOf(columns).size() < columns.size()) {
+            throw new IllegalArgumentException("\"outcomes\" must name each column of '" + dataset + "' once");
+        }
+    }
+
+    public Set<String> outcomesOf(DatasetName dataset) {
+        return Set.copyOf(outcomes.getOrDefault(dataset.name(), List.of()));
     }
 
     /** Empty unless the column is declared. */
@@ -233,7 +253,9 @@ public record SitePolicy(
                         leastLenders,
                         keptVersions,
                         sharesBorrowersWith,
-                        links)
+                        links,
+                        outcomes,
+                        bins)
                 : this;
     }
 
@@ -252,7 +274,9 @@ public record SitePolicy(
                 leastLenders,
                 keptVersions,
                 sharesBorrowersWith,
-                links);
+                links,
+                outcomes,
+                bins);
     }
 
     /** The same terms, for another site's folder than the one that they were read from. That site's rows may be real. */
@@ -281,7 +305,9 @@ public record SitePolicy(
                 leastLenders,
                 keptVersions,
                 sharesBorrowersWith,
-                links);
+                links,
+                outcomes,
+                bins);
     }
 
     public void write(Path file) throws IOException {
@@ -304,6 +330,8 @@ public record SitePolicy(
                 UNSTATED,
                 keptVersions,
                 Map.of(),
-                links);
+                links,
+                Map.of(),
+                bins);
     }
 }

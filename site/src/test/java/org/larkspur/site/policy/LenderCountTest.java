@@ -34,7 +34,9 @@ class LenderCountTest {
                 least,
                 0,
                 Map.of(),
-                Map.of());
+                Map.of(),
+                Map.of(),
+                8);
         assertThat(new LenderCount(included, leftOut).satisfies(policy)).isEqualTo(enough);
     }
 }

@@ -12,6 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.approval.Approval;
 import org.larkspur.algebra.approval.Subject;
@@ -61,6 +62,56 @@ class PolicyFileTest {
                         .under(policy.approvals(), List.of())
                         .objection())
                 .isEmpty();
+    }
+
+    private Path withOnLineThree(String setting) throws IOException {
+        return Files.writeString(folder.resolve("policy.json"), """
+                {"threshold": 50.0, "datasets": ["*"],
+                 "scripts": ["*"], "masked_joins_with": [],
+                 %s}
+                """.formatted(setting));
+    }
+
+    @Test
+    void anOutcomeIsDeclaredForOneDatasetAndSurvivesAnEdit() throws IOException {
+        Path file = withOnLineThree("\"analysts\": [], \"outcomes\": {\"loans\": [\"bad\"]}, \"bins\": 4");
+        SitePolicy.read(file).withScripts(Set.of()).raisedTo(60).write(file);
+
+        SitePolicy policy = SitePolicy.read(file);
+        assertThat(policy.bins()).isEqualTo(4);
+        assertThat(policy.outcomesOf(new DatasetName("loans"))).containsExactly("bad");
+        assertThat(policy.outcomesOf(new DatasetName("cards"))).isEmpty();
+        assertThat(SitePolicy.read(withOnLineThree("\"analysts\": []")).bins()).isEqualTo(8);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            "analysts": [], "outcome": {}                      | , line 3: there is no key "outcome". The nearest is "outcomes"
+            "analyst": []                                      | , line 3: there is no key "analyst". The nearest is "analysts"
+            "analysts": [], "Fold-Seeds": [], "bins": 1        | , line 3: there is no key "Fold-Seeds". The nearest is "fold_seeds"
+            "bins": 8                                          | : "analysts" is missing
+            "analysts": null                                   | , line 3: "analysts" must be a list
+            "analysts": [], "bins": 1                          | : "bins" must be from 2 to 64, and is 1
+            "analysts": [], "bins": 8.5                        | , line 3: "bins" must be a whole number
+            "analysts": [], "bins": 1e12                       | , line 3: "bins" is too large
+            "analysts": [], "bins": "many"                     | , line 3: "bins" must be a whole number
+            "analysts": [], "outcomes": ["bad"]                | , line 3: "outcomes" must be an object, in braces
+            "analysts": [], "outcomes": {"loans": "bad"}       | , line 3: "outcomes"."loans" must be a list
+            "analysts": [], "outcomes": {"loans": [null]}      | , line 3: "outcomes"."loans"[0] cannot be null
+            "analysts": [], "outcomes": {"loans": ["*"]}       | : "outcomes" takes no "*"
+            "analysts": [], "outcomes": {"loans": ["a", "a"]}  | : "outcomes" must name each column of 'loans' once
+            "analysts": [], "analysts": []                     | , line 3: Duplicate field 'analysts'
+            "analysts": ["a" "b"]                              | , line 3: Unexpected character
+            "analysts": [                                      | , line 3: Unexpected close marker
+            "analysts": []} {                                  | , line 3: the file must hold one object
+            """)
+    void anErrorNamesTheFileAndTheCauseInTheOwnersTerms(String setting, String told) throws IOException {
+        Path file = withOnLineThree(setting);
+        assertThatThrownBy(() -> SitePolicy.read(file))
+                .isInstanceOf(IOException.class)
+                .hasMessageStartingWith(file + told)
+                .message()
+                .doesNotContain("org.", "java.", "SitePolicy", "Feature");
     }
 
     @ParameterizedTest
