@@ -10,10 +10,21 @@ import org.larkspur.algebra.fragment.Partial;
 public final class Cleared implements Verdict {
     private final Partial partial;
     private final OptionalLong minRows;
+    private final boolean countsOutcome;
 
     Cleared(Partial partial, OptionalLong minRows) {
+        this(partial, minRows, false);
+    }
+
+    Cleared(Partial partial, OptionalLong minRows, boolean countsOutcome) {
         this.partial = partial;
         this.minRows = minRows;
+        this.countsOutcome = countsOutcome;
+    }
+
+    /** Whether {@link OutcomeRules} cleared it, so that a cell may be smaller than {@link #minRows}. */
+    public boolean countsOutcome() {
+        return countsOutcome;
     }
 
     public Partial partial() {

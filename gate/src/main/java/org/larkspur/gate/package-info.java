@@ -5,6 +5,7 @@
  *
  * <p>Two kinds of aggregate do not pass {@code ReleaseGate}, and apply the same rules by way of {@link
  * org.larkspur.gate.TallyRules}. A table of moments is cleared by {@link org.larkspur.gate.AuditedTable}, and a product
- * with a table that stays at the site by {@link org.larkspur.gate.KeptProduct}.
+ * with a table that stays at the site by {@link org.larkspur.gate.KeptProduct}. The counts of a declared outcome have rules of
+ * their own, in {@link org.larkspur.gate.OutcomeRules}.
  */
 package org.larkspur.gate;

@@ -58,6 +58,13 @@ final class TextReport {
                 Locale.ROOT,
                 "Releases that passed a check of ranges: %,d. Each also told one bit, such as that no row lies on a threshold.",
                 findings.rangesConfirmed());
+        Stream<String> outcomes = Stream.of(findings.outcomeCounts())
+                .filter(counts -> counts.fewestRows() != null)
+                .map(counts -> String.format(
+                        Locale.ROOT,
+                        "Counts of a declared outcome: %,d. Each is of a group of at least %,d rows, and may be of a few events.",
+                        counts.cells(),
+                        counts.fewestRows()));
         Stream<String> borrowers = findings.borrowers().entrySet().stream()
                 .map(peer -> peer.getValue().entrySet().stream()
                         .map(form -> String.format(
@@ -69,6 +76,7 @@ final class TextReport {
         return Stream.of(
                         policies,
                         findings.rangesConfirmed() > 0 ? Stream.of(ranges) : Stream.<String>empty(),
+                        outcomes,
                         borrowers)
                 .flatMap(lines -> lines)
                 .toList();

@@ -15,6 +15,7 @@ import org.larkspur.algebra.approval.Subject;
  * @param refusals how often the site refused, by reason
  * @param refusedAnalysts the most often refused first
  * @param rangesConfirmed the aggregates that passed a check of ranges
+ * @param outcomeCounts the aggregates that count a declared outcome by group
  * @param borrowers the lines that tell another site of single people, by that site and then by their form
  */
 public record AuditFindings(
@@ -32,6 +33,7 @@ public record AuditFindings(
         SortedMap<String, Long> refusals,
         List<RefusedAnalyst> refusedAnalysts,
         long rangesConfirmed,
+        ReceiptTotals outcomeCounts,
         SortedMap<String, SortedMap<String, ReceiptTotals>> borrowers) {
 
     public record Problem(String place, String what) {}

@@ -37,6 +37,7 @@ final class Receipts {
     private final SortedMap<String, Long> scripts = new TreeMap<>();
     private final SortedMap<String, SortedMap<String, ReceiptTotals>> borrowers = new TreeMap<>();
     private ReceiptTotals total = ReceiptTotals.NOTHING;
+    private ReceiptTotals outcomeCounts = ReceiptTotals.NOTHING;
     private long rangesConfirmed;
 
     void add(JsonNode line) {
@@ -55,6 +56,9 @@ final class Receipts {
                 time);
         total = total.then(received);
         rangesConfirmed += what.equals(Release.RANGES_CONFIRMED) ? 1 : 0;
+        if (what.equals(Release.OUTCOME_COUNTS)) {
+            outcomeCounts = outcomeCounts.then(received);
+        }
         byRecipient.merge(line.path("to").asText(), received, ReceiptTotals::then);
         refusal.ifPresent(reason -> refusals.merge(reason, 1L, Long::sum));
         if (line.path("kind").asText().equals("borrowers")) {
@@ -135,6 +139,7 @@ final class Receipts {
                 refusals,
                 refusedAnalysts(),
                 rangesConfirmed,
+                outcomeCounts,
                 borrowers);
     }
 }

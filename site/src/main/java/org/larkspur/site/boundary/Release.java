@@ -39,6 +39,9 @@ public record Release(
     /** The line of an aggregate that has passed a check of ranges. That tells one bit more than its cells, perhaps of one row. */
     public static final String RANGES_CONFIRMED = "partial, ranges confirmed";
 
+    /** The line of a declared outcome's counts by group. Its {@code min_rows} is of the smallest group, of which a count may be a few. */
+    public static final String OUTCOME_COUNTS = "partial, outcome counts";
+
     public enum Kind {
         AGGREGATE,
         CONTROL,
@@ -84,6 +87,10 @@ public record Release(
 
     public Release withholding() {
         return new Release(kind, to, WITHHELD, purpose, fragment, cells, minRows, payload);
+    }
+
+    public Release countingOutcome() {
+        return new Release(kind, to, OUTCOME_COUNTS, purpose, fragment, cells, minRows, payload);
     }
 
     public Release confirmingRanges() {

@@ -120,6 +120,9 @@ final class OutgoingMessage {
             Fragment fragment = work.work().fragments().get(i);
             Release release = switch (verdicts.get(i)) {
                 case Cleared cleared
+                when cleared.countsOutcome() ->
+                    part.aggregate(cleared, sent, inFull).countingOutcome();
+                case Cleared cleared
                 when work.work().hasCheckOf(fragment) ->
                     part.aggregate(cleared, sent, inFull).confirmingRanges();
                 case Cleared cleared -> part.aggregate(cleared, sent, inFull);

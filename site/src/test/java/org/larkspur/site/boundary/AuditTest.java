@@ -68,6 +68,21 @@ class AuditTest {
     }
 
     @Test
+    void countsOfAnOutcomeAreAddedUpApartWithTheirSmallestGroup() throws IOException {
+        try (BoundaryLog log = BoundaryLog.open(Logs.SITE, folder, elsewhere)) {
+            log.append(List.of(
+                            Logs.aggregate("ada", "job-4", 7).countingOutcome(),
+                            Logs.aggregate("ada", "job-4", 8).countingOutcome()))
+                    .join();
+        }
+        AuditFindings findings = Audit.of(folder, Anchors.NONE);
+        assertThat(findings.clean()).isTrue();
+        assertThat(findings.outcomeCounts())
+                .extracting(ReceiptTotals::aggregates, ReceiptTotals::cells, ReceiptTotals::fewestRows)
+                .containsExactly(2L, 800L, 57L);
+    }
+
+    @Test
     void changingAnyByteFailsEvenWithoutASeal() throws IOException {
         Files.delete(new LogFolder(folder).seal());
         byte[] whole = Files.readAllBytes(file);
