@@ -3,6 +3,7 @@
 import inspect
 import warnings
 from collections.abc import Collection
+from contextvars import ContextVar
 from numbers import Integral, Real
 from typing import Any
 
@@ -10,9 +11,15 @@ import numpy as np
 
 from .catalog import suggestion
 
+HELD: ContextVar[list[str] | None] = ContextVar("warnings", default=None)
+"""Where warnings wait while the call may yet be run again on other lenders."""
+
 
 def warn(message: str) -> None:
     """Names the line that called this package."""
+    if (held := HELD.get()) is not None:
+        held.append(message)
+        return
     frame, level = inspect.currentframe(), 1
     while frame and frame.f_globals.get("__package__") == __package__:
         frame, level = frame.f_back, level + 1

@@ -11,7 +11,7 @@ from typing import Any, ClassVar, NamedTuple, Self
 
 import numpy as np
 
-from . import _arguments, _encoders, errors
+from . import _able, _arguments, _encoders, errors
 from ._bins import warn_if_moved
 from ._coding import coded_columns
 from ._encoders import Binned, Encoder, Numeric
@@ -78,6 +78,7 @@ class Estimator(Preparation):
             "model": type(self).__name__,
             "parameters": self.get_params() | {"client": None},
             "lenders": [choice._asdict() for choice in self.client._choices] if self.client else [],
+            "where_able": bool(self.client and self.client._able),
             "encoders": [_encoders.to_plain(encoder) for encoder in self._encoders],
             "offsets": [_encoders.to_plain(encoder) for encoder in self._offsets],
             "fitted": fitted,
@@ -121,6 +122,7 @@ class Estimator(Preparation):
         if refused:
             problem = f"at some lender, a few rows make up nearly all the variation in {refused}"
             if chosen or is_empty:
+                call.question.uneven = [one for one, found, _ in call.findings(result) if found == "varies in a few rows"]
                 remedy = 'For a long tail, try winsorize=0.01, a logarithm or encoding="woe".'
                 raise errors.TooFewRows(problem, f"{remedy} Otherwise leave it out of `columns`.")
             _arguments.warn(f"left out of the model: {problem}")
@@ -138,6 +140,7 @@ class Estimator(Preparation):
     def _keep_fit(self, selection: Selection, result: Result, encoders: list[Encoder], rows: int) -> None:
         self.result_ = result
         self._encoders = encoders
+        self.left_out_ = _able.left_out()
         self.feature_names_in_ = np.array([column.name for column in self._inputs()], dtype=object)
         self.short_names_ = {name: short for name in self.feature_names_in_ if (short := selection.short_name(name))}
         self.n_features_in_ = len(self.feature_names_in_)
@@ -179,15 +182,16 @@ class Estimator(Preparation):
 def load(file: str | os.PathLike[str], client: Client | None = None) -> Any:
     """Reads a model that `save` wrote. It needs a connection only to be validated at the sites.
 
-    Without a `client` it uses the default connection, with the `only` and `without` that its own client had.
+    Without a `client` it uses the default connection, with the `only`, `without` and `where_able` that its own client had.
     """
     try:
         saved = migrated(json.loads(Path(file).read_text(encoding="utf-8"), object_hook=_from_json))
-        if client is None and saved.get("lenders"):
-            client = Client(None, [Choice(**choice) for choice in saved["lenders"]])
+        if client is None and (saved.get("lenders") or saved.get("where_able")):
+            client = Client(None, [Choice(**choice) for choice in saved["lenders"]], able=bool(saved.get("where_able")))
         model = Estimator.kinds[saved["model"]](**saved["parameters"] | {"client": client})
         model._encoders = [_encoders.from_plain(plain) for plain in saved["encoders"]]
         model._offsets = [_encoders.from_plain(plain) for plain in saved["offsets"]]
+        model.left_out_ = []
         vars(model).update({name: value for name, value in saved["fitted"].items() if name.endswith("_")})
     except (AttributeError, KeyError, TypeError, ValueError) as error:
         raise ValueError(f"{file} is not a saved model: {error}") from None

@@ -35,8 +35,9 @@ def put_in_own_terms(error: LarkspurError, selection: Selection) -> None:
     error.line = error.source = None
     if isinstance(error, TooFewRows):
         error.hint = REMEDIES.get(error.refusal.get("rule", ""), "Widen `where`, or leave that column out.")
-        if site := error.refusal.get("site"):
-            error.hint += f' Or leave that lender out, with consortium.without("{site}").'
+        if error.refusal.get("can_leave_out"):
+            sites = '", "'.join([error.refusal["site"], *error.refusal["other_sites"]])
+            error.hint += f' Or use consortium.without("{sites}"), or consortium.where_able().'
     elif isinstance(error, NumericallyUnstable):
         error.hint = UNSTABLE
     elif isinstance(error, ScriptError):

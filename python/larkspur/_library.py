@@ -4,11 +4,13 @@ import copy
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextvars import copy_context
 from typing import Any, TypeVar
 
 import numpy as np
 
-from . import _dml, _faults, errors
+from . import _able, _dml, _faults, errors
+from ._diagnosis import Question
 from ._labels import Matrix
 from ._selection import Variable
 from ._snapshot import Snapshot
@@ -71,12 +73,17 @@ class Call:
         selection = self.selection
         args = {"data": selection.dataset.name, "where": selection.cohort()} | dict(args)
         given = {name: value for name, value in args.items() if value is not None}
+        question = self.question = Question(self, procedure, given)
+        if current := _able.CURRENT.get():
+            current.question = question
         try:
-            result = self.snapshot.run(f"library:{procedure}", selection.datasets_read, given, tolerance=tolerance)
+            result = question.result = self.snapshot.run(f"library:{procedure}", selection.datasets_read, given, tolerance=tolerance)
         except errors.LarkspurError as error:
             found = FINDING.fullmatch(error.message)
             if found and (fault := _faults.error(found[1], found[2], found[3], self._subjects, selection.where)):
                 fault.job_id = error.job_id
+                if isinstance(fault, errors.TooFewRows) and found[1] == "the label" and question.allows_without_smallest():
+                    fault.hint = f"{fault.hint} Or leave out such lenders with consortium.where_able()."
                 raise fault from None
             _faults.put_in_own_terms(error, selection)
             raise
@@ -109,7 +116,7 @@ def side_by_side(work: Callable[[T], R], items: Sequence[T]) -> list[R]:
     if len(items) == 1:
         return [work(items[0])]
     with ThreadPoolExecutor(JOBS_AT_ONCE) as pool:
-        return list(pool.map(work, items))
+        return list(pool.map(lambda context, item: context.run(work, item), [copy_context() for _ in items], items))
 
 
 def packed(table: Matrix) -> Matrix:

@@ -70,6 +70,7 @@ class Selection:
         dataset: str,
         where: str | None = None,
         require_unknown: Callable[[str], None] = lambda _: None,
+        of_some_sites: bool = False,
     ) -> None:
         """`require_unknown` is given a name that the catalog lacks, and raises if a site has such a dataset all the same."""
         if not isinstance(dataset, str):
@@ -84,6 +85,7 @@ class Selection:
         self.datasets_read: set[str] = set()
         self._catalog = catalog
         self._require_unknown = require_unknown
+        self._of_some_sites = of_some_sites
         self._names: dict[str, str] = {}
         conditions = [] if where is None else self._filter(where).conjuncts()
         site = self._site_term = next((one for one in conditions if one.operator == "site"), None)
@@ -251,6 +253,12 @@ class Selection:
             holder = self._catalog[dataset]
         holder.position(column)
         if holder is not self.dataset and holder.name not in self.dataset.same_keys_as:
+            if self._of_some_sites and len(holder.federation_map) == 1 and holder.rows > self.dataset.rows:
+                raise errors.KeyMismatch(
+                    f"'{name}' cannot stand beside the rows of '{self.dataset.name}': '{holder.name}' has more borrowers "
+                    "than this client's lenders, and unless it is linked it joins only with all of them",
+                    f"Leave out no lender, or ask its owner to link '{holder.name}': see docs/linking.md.",
+                )
             raise errors.KeyMismatch(
                 f"'{name}' cannot stand beside the rows of '{self.dataset.name}': '{holder.name}' has other keys",
                 f"To see it by itself, give '{holder.name}' as the dataset.",

@@ -2,10 +2,10 @@
 
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
-from functools import wraps
-from typing import TYPE_CHECKING, ParamSpec, TypeVar
+from functools import partial, wraps
+from typing import TYPE_CHECKING, Any, ParamSpec, TypeVar
 
-from . import errors
+from . import _able, errors
 from ._selection import Selection
 from .catalog import Dataset
 from .job import Result
@@ -20,16 +20,29 @@ T = TypeVar("T")
 
 
 def restarting(call: Callable[P, T]) -> Callable[P, T]:
-    """For a public call that takes a `Snapshot`: if a site publishes meanwhile, it starts again from the catalog."""
+    """For a public call that takes a `Snapshot`: if a site publishes meanwhile, it starts again from the catalog.
 
-    @wraps(call)
-    def restarted(*args: P.args, **options: P.kwargs) -> T:
+    So it does without a lender that cannot answer, if its client is from `where_able`.
+    """
+
+    def on_one_version(*args: P.args, **options: P.kwargs) -> T:
         for _ in range(TRIES - 1):
             with suppress(errors.VersionUnavailable):
                 return call(*args, **options)
         return call(*args, **options)
 
+    @wraps(call)
+    def restarted(*args: P.args, **options: P.kwargs) -> T:
+        client, run = _client_of(args[0] if args else options.get("model")), partial(on_one_version, *args, **options)
+        return _able.among_able(client, run) if getattr(client, "_able", False) else run()
+
     return restarted
+
+
+def _client_of(subject: Any) -> Any:
+    """Of a search, of a model, or itself."""
+    model = getattr(subject, "estimator", subject)
+    return getattr(model, "client", model)
 
 
 class Snapshot:
@@ -39,12 +52,12 @@ class Snapshot:
     """
 
     def __init__(self, client: "Client") -> None:
-        self.catalog = client.datasets()
-        self._client = client
+        self.client = _able.answering(client)
+        self.catalog = self.client.datasets()
         self._versions = _versions(self.catalog, self.catalog)
 
     def select(self, dataset: str, where: str | None) -> Selection:
-        return Selection(self.catalog, dataset, where, self._require_unknown)
+        return Selection(self.catalog, dataset, where, self._require_unknown, bool(self.client._choices))
 
     def run(
         self,
@@ -56,7 +69,7 @@ class Snapshot:
     ) -> Result:
         """`datasets` are those of the catalog that the script reads."""
         try:
-            result = self._client.run(script, args, tolerance=tolerance)
+            result = self.client.run(script, args, tolerance=tolerance)
         except (errors.Unavailable, errors.Unauthorized, errors.Cancelled):
             raise
         except errors.LarkspurError:
@@ -76,12 +89,12 @@ class Snapshot:
         If there is a plan, the dataset has come since the catalog was read.
         """
         with suppress(errors.ScriptError):
-            self._client.explain("print(nrow(read($dataset)))", {"dataset": dataset})
+            self.client.explain("print(nrow(read($dataset)))", {"dataset": dataset})
             raise _came_or_went(dataset)
 
     def _require_current(self, datasets: Collection[str]) -> None:
         """Also notices a site that has begun, or ceased, to hold a part of a dataset."""
-        current = self._client.datasets()
+        current = self.client.datasets()
         if gone := set(datasets) - current.keys():
             # Some callers take too few rows for an answer, and it would be one of another version.
             with suppress(errors.TooFewRows):

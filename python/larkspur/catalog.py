@@ -15,6 +15,8 @@ class Holding:
     first_row: int
     rows: int
     version: str | None
+    least_lenders: int = 1
+    """With how many, itself included, the site wants its rows pooled in a job that leaves some lender out."""
 
 
 @dataclass(frozen=True)
@@ -42,7 +44,7 @@ class Dataset:
     @staticmethod
     def from_reply(reply: dict[str, Any]) -> "Dataset":
         holdings = [
-            Holding(held["site"], held["first_row"], held["rows"], held.get("version"))
+            Holding(held["site"], held["first_row"], held["rows"], held.get("version"), held["least_lenders"])
             for held in reply["federation_map"]
         ]
         schema = {name: Column(name) for name in reply["columns"]}

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from . import errors, evidence, stability, summaries, validation
+from . import _able, errors, evidence, stability, summaries, validation
 from ._coordinators import Coordinators, trusting, urls_in
 from ._lenders import Choice, SomeSites
 from ._sign_in import SignIn
@@ -77,9 +77,11 @@ class Client:
         coordinators: "Coordinators | SomeSites | None",
         choices: Sequence[Choice] = (),
         addresses: Sequence[str] = (),
+        able: bool = False,
     ) -> None:
         """`choices` are those that led to its sites. Without `coordinators`, it connects when it is first used."""
         self._choices = tuple(choices)
+        self._able = able
         self._addresses = tuple(coordinators.addresses if coordinators else addresses)
         if coordinators:
             self._coordinators = coordinators
@@ -99,15 +101,28 @@ class Client:
 
     @property
     def _chosen(self) -> str:
-        return "".join(f".{'only' if keep else 'without'}({', '.join(map(repr, names))})" for names, keep in self._choices)
+        calls = [f".{'only' if keep else 'without'}({', '.join(map(repr, names))})" for names, keep in self._choices]
+        return "".join(calls) + ".where_able()" * self._able
 
     def only(self, *sites: str) -> "Client":
         """A client whose every call covers just these sites' rows, and needs no other site."""
-        return Client(SomeSites(self._coordinators, sites, keep=True), [*self._choices, Choice(sites, True)])
+        return Client(SomeSites(self._coordinators, sites, keep=True), [*self._choices, Choice(sites, True)], able=self._able)
 
     def without(self, *sites: str) -> "Client":
         """A client whose every call leaves out these sites' rows, and does not need them."""
-        return Client(SomeSites(self._coordinators, sites, keep=False), [*self._choices, Choice(sites, False)])
+        return Client(SomeSites(self._coordinators, sites, keep=False), [*self._choices, Choice(sites, False)], able=self._able)
+
+    def where_able(self) -> "Client":
+        """A client whose every call leaves out the lenders that cannot answer it, and names them in a warning.
+
+        All of one call's jobs cover the same lenders. A model has the others' names in `left_out_`.
+        """
+        return Client(self._coordinators, self._choices, able=True)
+
+    def _strict(self, *without: str) -> "Client":
+        """One that leaves out no further lender."""
+        strict = Client(self._coordinators, self._choices)
+        return strict.without(*without) if without else strict
 
     def run(
         self,
@@ -121,6 +136,13 @@ class Client:
     ) -> Result:
         """Submits a script and waits for its result. An interrupt cancels the job."""
         request_id = request_id or str(uuid.uuid4())
+        if self._able:
+
+            def run() -> Result:
+                own_id = f"{request_id}-{len(_able.left_out())}" if _able.left_out() else request_id
+                return _able.answering(self).run(script, args, tolerance=tolerance, force=force, progress=progress, request_id=own_id)
+
+            return _able.among_able(self, run)
         job = self.submit(script, args, tolerance=tolerance, force=force, request_id=request_id)
         try:
             return job.result(progress=progress)
@@ -145,6 +167,8 @@ class Client:
         A `request_id` that you have used before gives that job again, or `RequestIdReused` if the script or its
         arguments differ.
         """
+        if self._able:
+            raise ValueError("only a job's end shows who cannot answer it, so a client from where_able() needs run, not submit")
         request_id = request_id or str(uuid.uuid4())
         body = _body(script, args, force) | {"tolerance": tolerance, "request_id": request_id}
         try:
@@ -154,6 +178,8 @@ class Client:
 
     def explain(self, script: Script, args: Arguments | None = None, *, force: Mapping[str, str] | None = None) -> Plan:
         """Plans a script without reading a row. It raises what `submit` would."""
+        if self._able:
+            return _able.among_able(self, lambda: _able.answering(self).explain(script, args, force=force))
         return Plan.from_reply(self._coordinators.call("POST", "/v1/explain", _body(script, args, force)))
 
     def datasets(self) -> dict[str, Dataset]:
@@ -173,7 +199,7 @@ class Client:
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A pickle must not carry its analyst's token."""
-        return Client, (None, self._choices, self._addresses)
+        return Client, (None, self._choices, self._addresses, self._able)
 
     def __copy__(self) -> "Client":
         return self

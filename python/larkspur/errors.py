@@ -6,7 +6,8 @@ from typing import Any, ClassVar
 class LarkspurError(Exception):
     """`line` counts from 1 in the script, and `source` is the text of that line.
 
-    If a site's gate refused, `refusal` has its "rule", the "site" and the "columns" that it concerns.
+    If a site's gate refused, `refusal` has its "rule", the "site", the "other_sites" that did too, whether the job
+    "can_leave_out" them all, and the "columns" that it concerns.
     """
 
     code: ClassVar[str] = "ERROR"

@@ -46,8 +46,8 @@ def leave_one_lender_out(
     offset: str | None = None,
 ) -> LenderInfluence:
     """Bins, fits and validates a copy of the model on all the lenders, and then without each of them."""
-    client = unfitted(model).client or connect()
-    snapshot = Snapshot(client)
+    snapshot = Snapshot(unfitted(model).client or connect())
+    client = snapshot.client
     selection = snapshot.select(X, where)
     holders = [selection.sites(variable) for variable in [selection.variable(y), *selection.variables(columns, but=[y])]]
     lenders = sorted(sorted(holders, key=len)[-1])

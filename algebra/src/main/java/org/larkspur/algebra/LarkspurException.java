@@ -40,7 +40,18 @@ public final class LarkspurException extends RuntimeException {
                 getMessage() + moreWords,
                 advice,
                 line,
-                refusal.map(old -> new RefusalDetail(old.rule(), old.site(), columns)));
+                refusal.map(old ->
+                        new RefusalDetail(old.rule(), old.site(), old.otherSites(), old.canLeaveOut(), columns)));
+    }
+
+    /** The same refusal, which leaving out its sites would not mend. */
+    public LarkspurException needingItsSites() {
+        return new LarkspurException(
+                code,
+                getMessage(),
+                hint,
+                line,
+                refusal.map(old -> new RefusalDetail(old.rule(), old.site(), old.otherSites(), false, old.columns())));
     }
 
     public Optional<RefusalDetail> refusal() {

@@ -52,8 +52,12 @@ public record Submission(
 
     /** Ends the hint of a failure that one site has caused. */
     public static String howToLeaveOut(String site) {
-        return "To run without %1$s's rows, name it in \"without\" (--without), or use without(\"%1$s\") in Python."
-                .formatted(site);
+        return howToLeaveOut(List.of(site));
+    }
+
+    public static String howToLeaveOut(List<String> sites) {
+        return "To run without the rows of %s, name %s in \"without\" (--without), or use without(\"%s\") in Python."
+                .formatted(String.join(", ", sites), sites.size() == 1 ? "it" : "them", String.join("\", \"", sites));
     }
 
     public static LarkspurException noSuchSite(String site, List<?> known) {

@@ -26,6 +26,7 @@ public final class Catalog {
 
     private final Map<SiteId, MaskedTerms> optIns;
     private final Set<SiteId> needApprovals;
+    private final Map<SiteId, Integer> leastLenders = new HashMap<>();
     private final Map<DatasetName, Withheld> withheld = new HashMap<>();
 
     private final List<LinkState> links;
@@ -34,6 +35,7 @@ public final class Catalog {
     private Catalog(Catalog same, Consumer<DatasetName> onLookup) {
         maps.putAll(same.maps);
         withheld.putAll(same.withheld);
+        leastLenders.putAll(same.leastLenders);
         links = same.links;
         optIns = same.optIns;
         needApprovals = same.needApprovals;
@@ -79,6 +81,17 @@ public final class Catalog {
     /** The same catalog, which reports each name that {@link #map} is asked for, known or not. */
     public Catalog reportingTo(Consumer<DatasetName> lookups) {
         return new Catalog(this, lookups);
+    }
+
+    public Catalog withLeastLenders(Map<SiteId, Integer> bySite) {
+        Catalog copy = new Catalog(this, onLookup);
+        copy.leastLenders.putAll(bySite);
+        return copy;
+    }
+
+    /** With how many, itself included, the site wants its rows pooled in a job that leaves some lender out. */
+    public int leastLenders(SiteId site) {
+        return leastLenders.getOrDefault(site, 1);
     }
 
     public List<LinkState> links() {

@@ -37,7 +37,7 @@ public enum Refusal implements Answer {
     NEAR_COPY(
             ErrorCode.TOO_FEW_ROWS,
             "a column says what an earlier one says, or has its gaps, in all but a few rows of the site, or of a segment, a bin or a batch",
-            "Use the earlier column, or wider bins and no 'where', or leave that site out. Its owner can make the two agree, or publish only one."),
+            "Use the earlier column, or wider bins and no 'where'. Its owner can make the two agree, or publish only one."),
     CLOSE_BINS(
             ErrorCode.TOO_FEW_ROWS,
             "a bin of this aggregate could differ from another job's by only a few rows",
@@ -45,7 +45,7 @@ public enum Refusal implements Answer {
     FEW_ROWS_IN_PAIR(
             ErrorCode.TOO_FEW_ROWS,
             "a cell of this aggregate mixes an amount that is often 0 with a column that shares only a few rows with it",
-            "Leave out the sparsest amounts, or that site."),
+            "Leave out the sparsest amounts."),
     FINE_FOLDS(
             ErrorCode.TOO_FEW_ROWS,
             "the random folds of this aggregate, taken together, would cut the site's rows into parts of too few",
@@ -145,7 +145,7 @@ public enum Refusal implements Answer {
     UNDECLARED_COHORT(
             ErrorCode.POLICY_DENIED,
             "a condition in 'where', or the folds, cut the rows in a way that the site's policy does not declare",
-            "Keep to the site's segments, and to at most 10 folds. In place of site(...), name the job's sites: --sites, or 'only' in Python. Or ask its owner to add the column and its cut points to 'segments' in the policy, or the seed to 'fold_seeds'."),
+            "Keep to the site's segments, and to at most 10 folds. A cohort cannot test site(...). Or ask the site's owner to add the column and its cut points to 'segments' in the policy, or the seed to 'fold_seeds'."),
     SMALL_SEGMENT(
             ErrorCode.POLICY_DENIED,
             "the site's declared segments and this job's folds, taken together, cut its rows into parts of which one is too small, even if this job leaves it out",
@@ -153,7 +153,7 @@ public enum Refusal implements Answer {
     SMALL_BATCH(
             ErrorCode.POLICY_DENIED,
             "the site's latest batches have too few new rows, in all or in one of its segments or folds",
-            "Use fewer folds, or no segments, or leave that site out. Or ask its owner, whose log names the batch, to append more rows."),
+            "Use fewer folds, or no segments. Or ask the site's owner, whose log names the batch, to append more rows."),
     UNDECLARED_COLUMN(
             ErrorCode.POLICY_DENIED,
             "a derived column or label is not one that the site's policy admits",
@@ -165,11 +165,11 @@ public enum Refusal implements Answer {
     RARE_VALUE(
             ErrorCode.POLICY_DENIED,
             "a logarithm, a root, a square or a divisor is of a column that has only a few different values, and a handful of rows with another value or a gap",
-            "Use the stored column. Or ask the site's owner to pool its rare values, or to list your formula under 'derived' in the policy. Or leave that site out."),
+            "Use the stored column. Or ask the site's owner to pool its rare values, or to list your formula under 'derived' in the policy."),
     RARE_PAIR(
             ErrorCode.POLICY_DENIED,
             "a column that is mostly 0 shares only one or two rows with another column, or with the label",
-            "Leave out the sparsest columns or their ratios, or that site. Or ask its owner to list your formula under 'derived' in the policy."),
+            "Leave out the sparsest columns or their ratios. Or ask the site's owner to list your formula under 'derived' in the policy."),
     UNDECLARED_GROUPING(
             ErrorCode.POLICY_DENIED,
             "the rows are grouped by a derived number that the site's policy does not list",
@@ -231,12 +231,23 @@ public enum Refusal implements Answer {
     }
 
     public LarkspurException by(SiteId site) {
+        return by(List.of(site));
+    }
+
+    /** The message names the first. */
+    public LarkspurException by(List<SiteId> sites) {
+        List<String> names = sites.stream().map(SiteId::name).toList();
+        boolean isOfTheSite = this != FEW_LENDERS
+                && (code == ErrorCode.TOO_FEW_ROWS
+                        || code == ErrorCode.POLICY_DENIED
+                        || code == ErrorCode.KEY_MISMATCH);
         return new LarkspurException(
                 code,
-                site + " refused: " + reason,
+                names.getFirst() + " refused: " + reason,
                 hint,
                 LarkspurException.NO_LINE,
-                Optional.of(new RefusalDetail(name(), site.name(), List.of())));
+                Optional.of(new RefusalDetail(
+                        name(), names.getFirst(), names.subList(1, names.size()), isOfTheSite, List.of())));
     }
 
     public ErrorCode code() {

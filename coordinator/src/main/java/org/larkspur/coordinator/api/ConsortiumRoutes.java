@@ -54,7 +54,7 @@ final class ConsortiumRoutes {
     }
 
     /** Positions count from 0. Mean keys and key digests stay with the coordinator. */
-    private record Range(String site, String version, long firstRow, long rows) {}
+    private record Range(String site, String version, long firstRow, long rows, int leastLenders) {}
 
     private record Site(
             String name,
@@ -103,7 +103,9 @@ final class ConsortiumRoutes {
             List<FederationMap> maps = List.copyOf(catalog.datasets());
             if (versions.equals(versions())) {
                 return new Listing(
-                        maps.stream().map(map -> describe(map, maps, versions)).toList(),
+                        maps.stream()
+                                .map(map -> describe(map, catalog, versions))
+                                .toList(),
                         catalog.links().stream().map(Link::of).toList());
             }
         }
@@ -189,15 +191,16 @@ final class ConsortiumRoutes {
                 .toList();
     }
 
-    private static Dataset describe(FederationMap map, List<FederationMap> all, Map<String, String> versions) {
+    private static Dataset describe(FederationMap map, Catalog catalog, Map<String, String> versions) {
         List<Range> ranges = map.holdings().stream()
                 .map(holding -> new Range(
                         holding.site().name(),
                         versions.get(holding.site().name()),
                         map.firstRowAt(holding.site()),
-                        holding.rows()))
+                        holding.rows(),
+                        catalog.leastLenders(holding.site())))
                 .toList();
-        List<String> sameKeys = all.stream()
+        List<String> sameKeys = catalog.datasets().stream()
                 .filter(other -> !other.dataset().equals(map.dataset()) && other.hasKeysOf(map))
                 .map(other -> other.dataset().name())
                 .toList();

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.larkspur.accuracy.AccuracyCheck;
 import org.larkspur.accuracy.AccuracyVerdict;
@@ -14,8 +15,10 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.LeavingOut;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
@@ -69,6 +72,22 @@ public final class Driver implements Engine {
 
     @Override
     public JobResult run(AttemptId attempt, Submission submission, RunOptions options, RecoveryLog recovery)
+            throws InterruptedException {
+        try {
+            return attempted(attempt, submission, options, recovery);
+        } catch (LarkspurException failure) {
+            boolean needsThem = failure.refusal()
+                    .filter(refusal -> refusal.canLeaveOut()
+                            && !LeavingOut.isAllowed(
+                                    consortium.among(submission.choice()).catalog(),
+                                    datasets(submission),
+                                    refusal.allSites().stream().map(SiteId::new).collect(Collectors.toSet())))
+                    .isPresent();
+            throw needsThem ? failure.needingItsSites() : failure;
+        }
+    }
+
+    private JobResult attempted(AttemptId attempt, Submission submission, RunOptions options, RecoveryLog recovery)
             throws InterruptedException {
         Script script = compile(submission);
         Forcing forcing = Forcing.parse(options.force());

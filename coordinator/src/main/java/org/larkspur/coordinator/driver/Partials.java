@@ -2,6 +2,7 @@ package org.larkspur.coordinator.driver;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Answer;
@@ -19,7 +20,10 @@ record Partials(Fragment fragment, List<SiteId> sites, List<Answer> answers) {
         int first = Math.max(0, answers.indexOf(Refusal.ROUNDING_DECIDES));
         for (int i = first; i < answers.size(); i++) {
             if (answers.get(i) instanceof Refusal refusal) {
-                return Optional.of(refusal.by(sites.get(i)));
+                return Optional.of(refusal.by(IntStream.range(i, answers.size())
+                        .filter(other -> answers.get(other) == refusal)
+                        .mapToObj(sites::get)
+                        .toList()));
             }
         }
         return Optional.empty();

@@ -126,31 +126,35 @@ final class Pinning {
             // A site that has just announced itself must be on the lists that go with the request.
             hub.holders().revise();
             Wire.Open open = requestTo(sites);
-            trips.make(sites, (site, stamp, _, _) -> message(open, site, stamp, resumed.get(site)))
-                    .outcomes()
-                    .forEach((site, outcome) -> {
-                        switch (outcome) {
-                            case SiteReply.Opened(
-                                    Announcement announcement,
-                                    long nextStep,
-                                    Set<Lineage> held,
-                                    List<SiteId> others) -> {
-                                others.stream().filter(submission::includes).forEach(leftOut::add);
-                                valuesHeld.put(site, held);
-                                pinned.put(site, announcement);
-                                trips.pinned(site, announcement.version());
-                                stepsSeen = Math.max(stepsSeen, nextStep);
-                            }
-                            case SiteReply.Refused(Refusal refusal)
-                            when refusal == Refusal.VERSION_GONE -> throw new PinnedVersionLost(site);
-                            case SiteReply.Refused(Refusal refusal) -> throw refusal.by(site);
-                            case SiteReply.Answered _,
-                                    SiteReply.Shared _,
-                                    SiteReply.PeerLost _,
-                                    SiteReply.Busy _,
-                                    SiteReply.CopyLost _ -> throw RoundTripFailures.misbehaved(site);
-                        }
-                    });
+            SortedMap<SiteId, SiteReply.Outcome> outcomes = trips.make(
+                            sites, (site, stamp, _, _) -> message(open, site, stamp, resumed.get(site)))
+                    .outcomes();
+            outcomes.forEach((site, outcome) -> {
+                switch (outcome) {
+                    case SiteReply.Opened(
+                            Announcement announcement,
+                            long nextStep,
+                            Set<Lineage> held,
+                            List<SiteId> others) -> {
+                        others.stream().filter(submission::includes).forEach(leftOut::add);
+                        valuesHeld.put(site, held);
+                        pinned.put(site, announcement);
+                        trips.pinned(site, announcement.version());
+                        stepsSeen = Math.max(stepsSeen, nextStep);
+                    }
+                    case SiteReply.Refused(Refusal refusal)
+                    when refusal == Refusal.VERSION_GONE -> throw new PinnedVersionLost(site);
+                    case SiteReply.Refused(Refusal refusal) ->
+                        throw refusal.by(sites.stream()
+                                .filter(other -> outcome.equals(outcomes.get(other)))
+                                .toList());
+                    case SiteReply.Answered _,
+                            SiteReply.Shared _,
+                            SiteReply.PeerLost _,
+                            SiteReply.Busy _,
+                            SiteReply.CopyLost _ -> throw RoundTripFailures.misbehaved(site);
+                }
+            });
         }
         return pinned;
     }

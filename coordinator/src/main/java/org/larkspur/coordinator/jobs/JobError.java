@@ -4,7 +4,6 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.RefusalDetail;
 import org.larkspur.algebra.Submission;
-import org.larkspur.algebra.fragment.Refusal;
 
 /** The {@code error} object of the API. */
 public record JobError(String code, String message, Integer line, String hint, RefusalDetail refusal) {
@@ -28,12 +27,11 @@ public record JobError(String code, String message, Integer line, String hint, R
                 e.refusal().orElse(null));
     }
 
-    /** These refusals are about one site's rows or terms, and the others may have no objection. */
+    /** The hint of a refusal about keys says for itself whom to leave out. */
     private static String hintOf(LarkspurException e) {
         return e.refusal()
-                .filter(_ -> e.code() == ErrorCode.TOO_FEW_ROWS || e.code() == ErrorCode.POLICY_DENIED)
-                .filter(refusal -> !refusal.rule().equals(Refusal.FEW_LENDERS.name()))
-                .map(refusal -> e.hint() + " " + Submission.howToLeaveOut(refusal.site()))
+                .filter(refusal -> refusal.canLeaveOut() && e.code() != ErrorCode.KEY_MISMATCH)
+                .map(refusal -> e.hint() + " " + Submission.howToLeaveOut(refusal.allSites()))
                 .orElse(e.hint());
     }
 

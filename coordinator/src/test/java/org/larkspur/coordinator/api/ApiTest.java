@@ -282,7 +282,7 @@ class ApiTest {
         assertThat(ada.get("/v1/datasets").body().replace('"', '\'')).isEqualTo("""
                 {'datasets':[{'name':'loans','rows':1000,'columns':['rate','term'],\
                 'schema':[{'name':'rate','kind':'number','levels':[]},{'name':'term','kind':'number','levels':[]}],\
-                'federation_map':[{'site':'lender-01','version':'v1','first_row':0,'rows':1000}],'same_keys_as':[]}]}""");
+                'federation_map':[{'site':'lender-01','version':'v1','first_row':0,'rows':1000,'least_lenders':1}],'same_keys_as':[]}]}""");
     }
 
     @Test

@@ -36,6 +36,7 @@ import org.larkspur.protocol.Wire;
  * @param logSeq how long its boundary log was then, which puts its announcements in order
  * @param masked empty unless the site opts in to masked exchange
  * @param needsApprovals whether it answers only what an approved script asks
+ * @param leastLenders see {@link Catalog#leastLenders}
  */
 public record Announcement(
         DataVersion version,
@@ -44,6 +45,7 @@ public record Announcement(
         long logSeq,
         Optional<MaskedTerms> masked,
         boolean needsApprovals,
+        int leastLenders,
         PublicationState publication,
         LinkTerms links) {
     /** The most that a coordinator keeps of one, encoded. It fits in one entry of the ledger. */
@@ -93,6 +95,7 @@ public record Announcement(
                 announcement.getLogSeq(),
                 masked,
                 announcement.getNeedsApprovals(),
+                announcement.getLeastLenders(),
                 new PublicationState(
                         announcement.getPublication(),
                         announcement.getSchemas(),
@@ -108,6 +111,7 @@ public record Announcement(
                 .setVersion(version.name())
                 .setLogSeq(logSeq)
                 .setNeedsApprovals(needsApprovals)
+                .setLeastLenders(leastLenders)
                 .setPublication(publication.number())
                 .setSchemas(publication.schemas())
                 .setProposal(publication.proposal());
@@ -168,7 +172,7 @@ public record Announcement(
                 named.add(new Withheld(holding.site(), holding.dataset(), Refusal.LARGE_CATALOG));
             }
         }
-        return new Announcement(version, kept, named, logSeq, masked, needsApprovals, publication, links);
+        return new Announcement(version, kept, named, logSeq, masked, needsApprovals, leastLenders, publication, links);
     }
 
     /** As a job that includes only these sites sees it: a linked dataset has their ranges and no others. */
@@ -190,7 +194,7 @@ public record Announcement(
                 kept.add(holding.linkedTo(ranges));
             }
         }
-        return new Announcement(version, kept, named, logSeq, masked, needsApprovals, publication, links);
+        return new Announcement(version, kept, named, logSeq, masked, needsApprovals, leastLenders, publication, links);
     }
 
     /** Empty if it names no dataset. */
@@ -208,23 +212,28 @@ public record Announcement(
 
     /** What some sites' announcements say of the wanted datasets. */
     public static Catalog catalogOf(Collection<Announcement> announcements, Predicate<DatasetName> wanted) {
+        Map<SiteId, Integer> leastLenders = new HashMap<>();
+        announcements.forEach(one ->
+                one.site().ifPresent(site -> leastLenders.put(site, Math.max(1, one.leastLenders))));
         return new Catalog(
-                announcements.stream()
-                        .flatMap(announcement -> announcement.holdings.stream())
-                        .filter(holding -> wanted.test(holding.dataset()))
-                        .toList(),
-                announcements.stream()
-                        .flatMap(announcement -> announcement.withheld.stream())
-                        .filter(part -> wanted.test(part.dataset()))
-                        .toList(),
-                Links.statesAmong(announcements).stream()
-                        .filter(link -> wanted.test(link.dataset()))
-                        .toList(),
-                optIns(announcements),
-                announcements.stream()
-                        .filter(Announcement::needsApprovals)
-                        .flatMap(announcement -> announcement.holdings.stream().map(Holding::site))
-                        .collect(Collectors.toSet()));
+                        announcements.stream()
+                                .flatMap(announcement -> announcement.holdings.stream())
+                                .filter(holding -> wanted.test(holding.dataset()))
+                                .toList(),
+                        announcements.stream()
+                                .flatMap(announcement -> announcement.withheld.stream())
+                                .filter(part -> wanted.test(part.dataset()))
+                                .toList(),
+                        Links.statesAmong(announcements).stream()
+                                .filter(link -> wanted.test(link.dataset()))
+                                .toList(),
+                        optIns(announcements),
+                        announcements.stream()
+                                .filter(Announcement::needsApprovals)
+                                .flatMap(announcement ->
+                                        announcement.holdings.stream().map(Holding::site))
+                                .collect(Collectors.toSet()))
+                .withLeastLenders(leastLenders);
     }
 
     /** The opt-ins among some sites' announcements. */

@@ -16,6 +16,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.site.boundary.LogHead;
+import org.larkspur.site.policy.LenderCount;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
@@ -27,6 +28,7 @@ record CatalogAnnouncement(
         List<Withheld> withheld,
         Optional<MaskedTerms> masked,
         boolean needsApprovals,
+        int leastLenders,
         LinkTerms links) {
     static CatalogAnnouncement of(
             Snapshot snapshot, SitePolicy policy, Optional<MaskedTerms> masked, Set<LinkTerms.Failure> failures) {
@@ -42,15 +44,23 @@ record CatalogAnnouncement(
         Map<DatasetName, DatasetName> follows = new HashMap<>(policy.follows());
         follows.keySet().removeIf(dataset -> !snapshot.tables().containsKey(dataset) || !policy.admits(dataset));
         LinkTerms links = new LinkTerms(policy.sharesBorrowersWith().keySet(), follows, failures);
-        return new CatalogAnnouncement(snapshot.version(), holdings, withheld, masked, policy.needsApprovals(), links);
+        return new CatalogAnnouncement(
+                snapshot.version(),
+                holdings,
+                withheld,
+                masked,
+                policy.needsApprovals(),
+                LenderCount.least(policy),
+                links);
     }
 
     /** Without the holdings, which may be large, and follow from the rest. */
     CatalogAnnouncement outline() {
-        return new CatalogAnnouncement(version, List.of(), withheld, masked, needsApprovals, links);
+        return new CatalogAnnouncement(version, List.of(), withheld, masked, needsApprovals, leastLenders, links);
     }
 
     Announcement announced(LogHead head, PublicationState publication) {
-        return new Announcement(version, holdings, withheld, head.seq(), masked, needsApprovals, publication, links);
+        return new Announcement(
+                version, holdings, withheld, head.seq(), masked, needsApprovals, leastLenders, publication, links);
     }
 }

@@ -111,6 +111,7 @@ class TableTest {
                         0,
                         Optional.empty(),
                         false,
+                        1,
                         PublicationState.UNSTATED,
                         LinkTerms.NONE);
                 heard.addAll(
