@@ -61,7 +61,7 @@ def among_able(client: "Client", call: Callable[[], T]) -> T:
             last.error.message += f" (without {', '.join(sorted(last.left_out))}, which could not answer)"
         raise last.error from (None if last is first else first.error)
     for reason in dict.fromkeys(last.left_out.values()):
-        _arguments.warn(f"left out {', '.join(name for name, own in last.left_out.items() if own == reason)}: {reason}")
+        _arguments.warn(f"left out {', '.join(name for name, own in sorted(last.left_out.items()) if own == reason)}: {reason}")
     return _naming(last.result, sorted(last.left_out))
 
 
@@ -84,7 +84,7 @@ def _unable(last: Try[Any]) -> Reasons:
     """Nobody, if the call has its answer, or if leaving lenders out would not help or is not allowed."""
     error, question = last.error, last.question
     if error and error.refusal:
-        sites = [error.refusal["site"], *error.refusal["other_sites"]]
+        sites = sorted([error.refusal["site"], *error.refusal["other_sites"]])
         unable = dict.fromkeys(sites, error.message.partition(" refused: ")[2] or error.message)
         is_allowed = error.refusal["can_leave_out"]
     else:

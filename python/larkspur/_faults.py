@@ -36,7 +36,7 @@ def put_in_own_terms(error: LarkspurError, selection: Selection) -> None:
     if isinstance(error, TooFewRows):
         error.hint = REMEDIES.get(error.refusal.get("rule", ""), "Widen `where`, or leave that column out.")
         if error.refusal.get("can_leave_out"):
-            sites = '", "'.join([error.refusal["site"], *error.refusal["other_sites"]])
+            sites = '", "'.join(sorted([error.refusal["site"], *error.refusal["other_sites"]]))
             error.hint += f' Or use consortium.without("{sites}"), or consortium.where_able().'
     elif isinstance(error, NumericallyUnstable):
         error.hint = UNSTABLE

@@ -17,7 +17,7 @@ public record RefusalDetail(
     }
 
     public List<String> allSites() {
-        return Stream.concat(Stream.of(site), otherSites.stream()).toList();
+        return Stream.concat(Stream.of(site), otherSites.stream()).sorted().toList();
     }
 
     /** @param level null unless the script singles one out */
