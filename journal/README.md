@@ -1030,3 +1030,5 @@ One entry for each bug, under its id.
 - [6100](6100-stored-amounts-keep-their-first-currency.md) Stored amounts keep their first currency
 - [6200](6200-a-job-says-whom-it-leaves-out.md) A job says whom it leaves out
 - [6300](6300-K19-a-remainder-must-be-rounding-and-say-nothing.md) K19: a remainder must be rounding, and say nothing of the label
+- [6600](6600-attacking-declared-outcomes.md) Declared outcomes, attacked before they were built
+- [6601](6601-leaving-out-lenders-that-cannot-answer.md) Leaving out the lenders that cannot answer

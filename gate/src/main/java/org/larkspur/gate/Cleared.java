@@ -13,7 +13,9 @@ public final class Cleared implements Verdict {
     private final boolean countsOutcome;
 
     Cleared(Partial partial, OptionalLong minRows) {
-        this(partial, minRows, false);
+        this.partial = partial;
+        this.minRows = minRows;
+        this.countsOutcome = false;
     }
 
     Cleared(Partial partial, OptionalLong minRows, boolean countsOutcome) {

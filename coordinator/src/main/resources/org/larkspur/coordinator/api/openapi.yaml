@@ -529,6 +529,8 @@ components:
           properties:
             rule: {type: string, examples: [FEW_ROWS_IN_CELL, DOMINATED_CELL, NARROW_FILTER, NEARLY_CONSTANT]}
             site: {type: string}
+            other_sites: {type: array, items: {type: string}, description: Those that gave the same refusal.}
+            can_leave_out: {type: boolean, description: False if the job is known not to run without all those sites either.}
             columns:
               description: Those that are refused even when asked for one by one.
               type: array
@@ -701,6 +703,7 @@ components:
               version: {type: string}
               first_row: {type: integer}
               rows: {type: integer}
+              least_lenders: {type: integer, description: 'With how many lenders, itself included, the site wants its rows pooled in a job that leaves some out.'}
 
     Site:
       type: object

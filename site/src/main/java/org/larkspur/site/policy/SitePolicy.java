@@ -47,7 +47,7 @@ import org.larkspur.protocol.disk.JsonFile;
  * @param outcomes by dataset, the flags whose count may leave for any certified group of enough rows, however few of them it marks.
  *     Naming one gains usable bins at a lender with few defaults. There are usually none, because such counts improve a guess at
  *     one borrower's outcome. See journal/6600
- * @param bins the most bins of one column in which an outcome is counted
+ * @param bins the most bins of one column in which few events of an outcome are counted
  */
 public record SitePolicy(
         int threshold,
