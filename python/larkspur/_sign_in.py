@@ -8,6 +8,7 @@ import threading
 import time
 import urllib.request
 from collections.abc import Sequence
+from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 from urllib.error import HTTPError
@@ -87,11 +88,17 @@ def _chosen(key: str, given: str | None, clients: list[dict[str, str]]) -> str:
 
 
 def _await_consent(saved: dict[str, Any], device: dict[str, Any]) -> dict[str, Any]:
-    """The provider ends the wait when the code expires."""
-    pause = device.get("interval", POLL_SECONDS)
+    """A provider that does not answer is asked less often, until the code expires, as RFC 8628 says."""
+    pause, expiry = device.get("interval", POLL_SECONDS), time.monotonic() + float(device["expires_in"])
     while True:
         time.sleep(pause)
-        tokens = _ask_for_tokens(saved, grant_type=DEVICE_GRANT, device_code=device["device_code"])
+        try:
+            tokens = _ask_for_tokens(saved, grant_type=DEVICE_GRANT, device_code=device["device_code"])
+        except (OSError, HTTPException) as silence:
+            may_pass = not isinstance(silence, HTTPError) or silence.code == 429 or silence.code >= 500
+            if not may_pass or time.monotonic() + pause + POLL_SECONDS > expiry:
+                raise errors.Unauthorized(f"the provider did not answer: {silence}", "Call login() again.") from silence
+            tokens = {"error": "slow_down"}
         if tokens.get("error") == "slow_down":
             pause += POLL_SECONDS
         elif tokens.get("error") != "authorization_pending":

@@ -5,6 +5,7 @@ for a missing cell throughout, and no step may leave a NaN: SQLite has none, and
 """
 
 import math
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING
 
@@ -19,6 +20,8 @@ from .catalog import Column
 
 if TYPE_CHECKING:
     from ._linear_model import LinearModel
+
+SQLITE_COLUMNS = 2000
 
 # DuckDB raises an error outside a function's domain, and SQLite gives NULL for a division by zero.
 QUOTIENT = f"CASE WHEN {{1}} = 0 THEN nullif({{0}}, 0) * {INF} ELSE {{0}} / {{1}} END"
@@ -131,13 +134,22 @@ class Query:
         carried = [f"raw.{_quoted(name)} AS {_quoted(name)}" for name in kept]
         # Without an OFFSET, SQLite would copy each value's formula to every place that uses it.
         fence = " LIMIT -1 OFFSET 0" * (self._dialect == "sqlite")
+        last_uses = self._last_uses(results.values())
         for stage in range(1, max(self._stages.values()) + 1):
+            carried += [name for name, own in self._stages.items() if own < stage < last_uses.get(name, 0)]
             own = [f"{sql} AS {name}" for sql, name in self._defined.items() if self._stages[name] == stage]
+            if self._dialect == "sqlite" and len(carried + own) > SQLITE_COLUMNS:
+                raise ValueError(f"this model's query needs more than SQLite's {SQLITE_COLUMNS} columns: use DuckDB")
             listed = ",\n    ".join(carried + own)
             stages.append(f"larkspur_stage_{stage} AS (\n  SELECT\n    {listed}\n  FROM {source}{fence})")
-            carried, source = ["*"], f"larkspur_stage_{stage}"
+            carried, source = list(map(_quoted, kept)), f"larkspur_stage_{stage}"
         chosen = [*map(_quoted, kept), *(f"{value} AS {_quoted(name)}" for name, value in results.items())]
         return "WITH " + ",\n".join(stages) + f"\nSELECT {', '.join(chosen)}\nFROM {source}"
+
+    def _last_uses(self, results: Iterable[str]) -> dict[str, float]:
+        """The last stage that reads each value. No stage carries it further, since SQLite limits a query's columns."""
+        readers = [*sorted((self._stages[name], sql) for sql, name in self._defined.items()), (math.inf, " ".join(results))]
+        return {used: stage for stage, sql in readers for used in re.findall(r"larkspur_\d+", sql)}
 
     def _value(self, term: Term) -> str:
         match term.operator, term.operands:

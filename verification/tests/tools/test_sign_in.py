@@ -5,11 +5,14 @@ import os
 import re
 import subprocess
 import sys
+from contextlib import nullcontext
 from pathlib import Path
+from unittest.mock import Mock
+from urllib.error import HTTPError
 
 import larkspur
 import pytest
-from larkspur import errors
+from larkspur import _sign_in, errors
 from selenium.webdriver.common.keys import Keys
 
 from ...harness.cluster import eventually
@@ -136,6 +139,15 @@ def test_a_sign_in_that_expires_clears_an_open_page_until_the_next(saved, access
         assert page.complaints() == []
     finally:
         page.driver.quit()
+
+
+@pytest.mark.parametrize("lifetime, outcome", [(600, nullcontext()), (0, pytest.raises(errors.Unauthorized, match="did not answer"))])
+def test_python_polls_a_failing_provider_until_the_code_expires(monkeypatch, lifetime, outcome):
+    replies = [TimeoutError(), HTTPError("", 503, "busy", {}, None), ConnectionResetError(), {"id_token": "granted"}]
+    monkeypatch.setattr(_sign_in, "_ask_for_tokens", Mock(side_effect=replies))
+    monkeypatch.setattr(_sign_in, "POLL_SECONDS", 0.001)
+    with outcome:
+        assert _sign_in._await_consent({}, {"device_code": "d", "expires_in": lifetime}) == replies[-1]
 
 
 def test_a_revocation_list_cannot_make_python_trust_another_authority(tmp_path):

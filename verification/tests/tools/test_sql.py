@@ -74,9 +74,9 @@ def binned(client):
     return LogisticRegression(encoding="woe", client=client).fit("loans", "bad", [*STORED, "n / m"])
 
 
-def assert_scores(model, rows=OWN):
+def assert_scores(model, rows=OWN, dialects=("duckdb", "sqlite")):
     means = model.predict_proba(rows)[:, 1] if hasattr(model, "classes_") else model.predict(rows)
-    for dialect in ("duckdb", "sqlite"):
+    for dialect in dialects:
         found = queried(dialect, model.to_sql(TABLE, dialect=dialect, keep="key"), rows).sort_values("key")
         assert_allclose(found.score, model.decision_function(rows), rtol=1e-11, atol=1e-12)
         assert_allclose(found.prediction, means, rtol=1e-10, atol=1e-300)
@@ -97,6 +97,15 @@ def assert_scores(model, rows=OWN):
 )
 def test_a_model(client, model, label, columns, offset):
     assert_scores(model.set_params(client=client).fit("loans", label, columns, offset=offset))
+
+
+def test_a_model_of_hundreds_of_columns(tmp_path):
+    rows = pd.DataFrame(np.random.default_rng(1).normal(size=(1500, 401)).round(3)).add_prefix("x")
+    (tmp_path / "data" / "north").mkdir(parents=True)
+    rows.to_csv(tmp_path / "data" / "north" / "loans.csv", index_label="key")
+    with running_cluster(tmp_path / "run", tmp_path / "data", rtt_ms=0) as cluster:
+        model = Ridge(client=larkspur.connect(cluster.folder)).fit("loans", "x0", list(rows.columns[1:]))
+    assert_scores(model, rows[:20].rename_axis("key").reset_index(), ["sqlite"])
 
 
 def test_every_operator_of_a_derived_column(client):

@@ -29,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -142,13 +143,23 @@ public final class SignIn implements Bearer {
                 : Optional.empty();
     }
 
-    /** The provider ends the wait when the code expires. */
+    /** A provider that does not answer is asked less often, until the code expires, as RFC 8628 says. */
     private static TokenResponse awaitConsent(Saved client, DeviceAuthorizationSuccessResponse device)
             throws IOException, InterruptedException, ParseException {
         Duration pause = Duration.ofSeconds(device.getInterval());
+        Instant expiry = Instant.now().plusSeconds(device.getLifetime());
         while (true) {
             Thread.sleep(pause);
-            TokenResponse response = client.ask(new DeviceCodeGrant(device.getDeviceCode()));
+            TokenResponse response;
+            try {
+                response = client.ask(new DeviceCodeGrant(device.getDeviceCode()));
+            } catch (IOException silence) {
+                pause = pause.plus(SLOWER);
+                if (Instant.now().plus(pause).isAfter(expiry)) {
+                    throw silence;
+                }
+                continue;
+            }
             if (response.indicatesSuccess()) {
                 return response;
             }

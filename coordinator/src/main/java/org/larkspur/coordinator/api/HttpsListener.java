@@ -25,6 +25,9 @@ final class HttpsListener {
 
     private static final Duration IDLE = Duration.ofMinutes(2);
 
+    /** An ID token that lists Microsoft Entra's most groups, 200, has 11,000 characters. */
+    private static final int HEADER_BYTES = 32 << 10;
+
     private HttpsListener() {}
 
     static Connector open(
@@ -32,6 +35,7 @@ final class HttpsListener {
         SslContextFactory.Server tls = new SslContextFactory.Server();
         tls.setSslContext(config.tls());
         http.setSendServerVersion(false);
+        http.setRequestHeaderSize(HEADER_BYTES);
         // It would take 100 KB for each connection, a stranger's too.
         http.setHeaderCacheSize(0);
         // Clients that dial an address send no server name.

@@ -2,6 +2,7 @@ package org.larkspur.coordinator.api;
 
 import java.net.URI;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
@@ -46,6 +47,15 @@ public record OpenIdProvider(
     }
 
     private static boolean matches(String listed, String name) {
-        return listed.startsWith("*") ? name.endsWith(listed.substring(1)) : name.equals(listed);
+        String pattern = withDomainInLowerCase(listed);
+        String address = withDomainInLowerCase(name);
+        return listed.startsWith("*")
+                ? name.endsWith(listed.substring(1)) || address.endsWith(pattern.substring(1))
+                : address.equals(pattern);
+    }
+
+    private static String withDomainInLowerCase(String name) {
+        int at = name.lastIndexOf('@');
+        return at < 0 ? name : name.substring(0, at) + name.substring(at).toLowerCase(Locale.ROOT);
     }
 }

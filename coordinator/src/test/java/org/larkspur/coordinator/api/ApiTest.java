@@ -209,6 +209,13 @@ class ApiTest {
     }
 
     @Test
+    void aTokenAsLongAsOneWithHundredsOfGroupsIsJudged() {
+        Analyst stranger = new Analyst(ada.http(), ada.api(), "x".repeat(20_000));
+
+        assertThat(stranger.get("/v1/jobs").status()).isEqualTo(401);
+    }
+
+    @Test
     void aTokenStopsWorkingWhenItsLineIsRemoved() throws IOException {
         assertThat(cluster.leader().as(null).get("/v1/jobs").status()).isEqualTo(401);
         assertThat(cluster.leader().as("eve").get("/v1/jobs").status()).isEqualTo(401);

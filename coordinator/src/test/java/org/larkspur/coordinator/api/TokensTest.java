@@ -110,6 +110,16 @@ class TokensTest {
     }
 
     @Test
+    void anAddressMayHaveAnApostropheAPlusOrCapitalsInItsDomain() throws JOSEException {
+        for (String address : List.of("sam.o'test@bank.example", "sam+risk@bank.example", "Bea@Bank.Example")) {
+            assertThat(tokens.ownerOf(signed(claims().claim("email", address).subject(address), key)))
+                    .contains(new AnalystId(address));
+        }
+        assertRejected(claims().claim("email", "bea@Other.Example"), 403);
+        assertRejected(claims().claim("email", "bea@ban\u212a.example"), 403);
+    }
+
+    @Test
     void aNameStaysWithItsFirstAccountUntilTheOperatorMovesIt() throws JOSEException, IOException {
         assertThat(tokens.ownerOf(signed(claims(), key))).contains(ADA);
         Coordinators.Node node = cluster.leader();
