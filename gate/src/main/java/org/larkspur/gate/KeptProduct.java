@@ -28,7 +28,7 @@ public final class KeptProduct {
     private final IntFunction<double[]> rows;
     private final ColumnView left;
     private final int[] leftCols;
-    private final Probes probes;
+    private final ProbeLayers probes;
 
     /**
      * @param tableRows as {@link AuditedTable#rowReader} gives them
@@ -51,7 +51,7 @@ public final class KeptProduct {
         this.leftCols = Arrays.stream(left.columns())
                 .map(col -> col == ColumnView.CONSTANT ? ones : col)
                 .toArray();
-        this.probes = new Probes(ones + 1);
+        this.probes = new ProbeLayers(ones + 1);
         for (int k = 0; k < leftCols.length; k++) {
             if (stored) {
                 probe(leftCols[k], 0);

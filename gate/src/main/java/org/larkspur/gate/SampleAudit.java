@@ -25,7 +25,7 @@ final class SampleAudit {
     private final TallyRules rules;
     private final double[] unseenTwoLargest;
     private final double[] leastMass;
-    private final Probes probes;
+    private final ProbeLayers probes;
     private final StripTally[] strips;
     private final BitSet doubtful;
     private final boolean hasCells;
@@ -35,7 +35,7 @@ final class SampleAudit {
      * @param unseenTwoLargest for each cell, an upper bound on any two terms of rows that are not outliers, in magnitude
      * @param leastMass for each cell, a lower bound on the sum of the magnitudes of all its terms
      */
-    SampleAudit(Rules rules, Probes probes, IntToDoubleFunction unseenTwoLargest, IntToDoubleFunction leastMass) {
+    SampleAudit(Rules rules, ProbeLayers probes, IntToDoubleFunction unseenTwoLargest, IntToDoubleFunction leastMass) {
         this.rules = new TallyRules(rules);
         this.probes = probes;
         this.doubtful = probes.numbers();

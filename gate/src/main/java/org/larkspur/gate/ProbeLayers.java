@@ -10,12 +10,12 @@ import org.larkspur.kernels.gram.Panel;
  * table's rows, which therefore need no gathering. A column's second shift goes into a second layer, and a probe's number is its layer
  * times the width, plus its column.
  */
-final class Probes {
+final class ProbeLayers {
     private final int width;
     private final List<double[]> layers = new ArrayList<>();
     private final BitSet taken = new BitSet();
 
-    Probes(int cols) {
+    ProbeLayers(int cols) {
         width = Panel.widthFor(cols);
     }
 
