@@ -2,7 +2,7 @@ package org.larkspur.site.scan;
 
 import org.larkspur.site.store.Table;
 
-/** What fills a tile's panel. The products of all consumers with equal sources are stacked. */
+/** What fills a tile's panel. The products of all consumers with the same stored table are stacked. */
 sealed interface PanelSource permits PanelSource.Stored, PreparedTable {
     int cols();
 

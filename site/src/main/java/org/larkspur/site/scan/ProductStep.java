@@ -6,7 +6,7 @@ import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.RowProducts;
 import org.larkspur.kernels.scan.VectorStack;
 
-/** A product with some rows of a broadcast factor: stacked with other consumers' for a folded view, and alone otherwise. */
+/** A product with some rows of a broadcast factor: stacked with other consumers' for a view of a stored table, and alone otherwise. */
 final class ProductStep implements Step {
     private static final int FEWEST_COLUMNS_FOR_PANEL = 8;
     /** Headers and references. */
@@ -84,7 +84,8 @@ final class ProductStep implements Step {
 
     @Override
     public void join(TileSchedule schedule) {
-        if (!(source instanceof Stacked(FoldedView view, FoldedProduct[] _))) {
+        if (!(source instanceof Stacked(FoldedView view, FoldedProduct[] _))
+                || view.source() instanceof PreparedTable) {
             schedule.add(this);
             return;
         }

@@ -223,10 +223,15 @@ final class StackedSum implements Summation {
             }
             switch (wide) {
                 case WideSide.Folded(FoldedView view)
-                when narrow.isOne() && view.source() instanceof PreparedTable table ->
-                    schedule.add(tile -> sumPrepared(tile, table));
+                when view.source() instanceof PreparedTable table ->
+                    schedule.add(
+                            narrow.isOne()
+                                    ? tile -> sumPrepared(tile, table)
+                                    : tile -> sumAlone(tile.panel(table), tile.panelRows()));
                 case WideSide.Folded(FoldedView view) -> joinStack(schedule, view);
-                case WideSide.Copied _ -> schedule.add(this::sumAlone);
+                case WideSide.Copied _ ->
+                    schedule.add(
+                            tile -> sumAlone(tile.panel(wideValues.apply(tile), wide.panelCols()), tile.firstRows()));
             }
         }
 
@@ -271,14 +276,11 @@ final class StackedSum implements Summation {
             partials[0].addCompensated(sums);
         }
 
-        private void sumAlone(Tile tile) {
-            RowPanel panel = tile.panel(wideValues.apply(tile), wide.panelCols());
-            PanelRows rows = tile.firstRows();
-            seen.add(
-                    SideEvidence.TileCells.of(panel),
-                    rows.list(),
-                    rows.count(),
-                    ColumnRanges.of(panel, rows.list(), rows.count()));
+        private void sumAlone(RowPanel panel, PanelRows rows) {
+            if (seen != null) {
+                ColumnRanges ranges = ColumnRanges.of(panel, rows.list(), rows.count());
+                seen.add(SideEvidence.TileCells.of(panel), rows.list(), rows.count(), ranges);
+            }
             for (int k = 0; k < partials.length; k++) {
                 if (partials[k].seeksPairs()) {
                     totals[k].pair(panel, rows, weights[k]);
