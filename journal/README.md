@@ -1033,3 +1033,4 @@ One entry for each bug, under its id.
 - [6000](6000-a-harder-yardstick.md) A harder yardstick, and each job's own caps
 - [6600](6600-attacking-declared-outcomes.md) Declared outcomes, attacked before they were built
 - [6601](6601-leaving-out-lenders-that-cannot-answer.md) Leaving out the lenders that cannot answer
+- [6101](6101-the-prepared-column-in-the-scan.md) The prepared column in the scan
