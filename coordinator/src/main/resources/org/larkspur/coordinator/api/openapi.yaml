@@ -189,6 +189,11 @@ paths:
       - {name: name, in: path, required: true, schema: {type: string}}
     delete:
       summary: Remove a site that the leader no longer lists, so that jobs run without its rows
+      parameters:
+        - name: unheard
+          in: query
+          description: Remove it even if it has not been heard since the ledger was restored, or may have been put back.
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: The removal is durable.
@@ -230,6 +235,10 @@ paths:
         - name: site
           in: query
           description: Shows it as a job that names these sites sees it.
+          schema: {type: array, items: {type: string}}
+        - name: without
+          in: query
+          description: Shows it as a job that leaves out these sites sees it.
           schema: {type: array, items: {type: string}}
       responses:
         "200":
@@ -405,6 +414,11 @@ components:
                 maxLength: 256
               sites:
                 description: The job uses only these sites' rows, and needs no other site.
+                type: [array, "null"]
+                minItems: 1
+                items: {type: string}
+              without:
+                description: The job uses all sites' rows but these. It cannot be given with `sites`.
                 type: [array, "null"]
                 minItems: 1
                 items: {type: string}
@@ -593,6 +607,7 @@ components:
         script: {type: string}
         args: {type: object}
         sites: {type: array, items: {type: string}}
+        without: {type: array, items: {type: string}}
         tolerance: {type: number}
 
     Plan:
