@@ -3,6 +3,7 @@ package org.larkspur.accuracy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
@@ -32,6 +33,12 @@ record Exposure(boolean inexact, boolean fractional, boolean jumpsAfterInexact, 
 
     static RowMemo<Exposure> memo() {
         return new RowMemo<>(Exposure::of);
+    }
+
+    /** Tells whether a recipe has the same bits in every engine. */
+    static Predicate<RowExpr> exactness() {
+        RowMemo<Exposure> memo = memo();
+        return recipe -> !memo.of(recipe).inexact;
     }
 
     static Exposure of(Fragment fragment, RowMemo<Exposure> memo) {

@@ -7,6 +7,7 @@ import org.larkspur.accuracy.ranges.AggregateHistory;
 import org.larkspur.accuracy.ranges.AnswerStore;
 import org.larkspur.accuracy.ranges.ClaimedRanges;
 import org.larkspur.accuracy.ranges.MeasuredRanges;
+import org.larkspur.accuracy.tables.OwnTables;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.kernels.ranges.RangedMatrix;
@@ -32,7 +33,7 @@ public final class MeasuredAggregates {
     public static Optional<MeasuredAggregates> of(
             Function<Rounding, PlannedRun> start, ReplySource source, double tolerance) throws InterruptedException {
         RangeVerification verification = new RangeVerification(start, source, AnswerStore.NONE);
-        boolean measured = new CheckedRun(verification::start, verification::answer, MIRRORED_PAIR, false)
+        boolean measured = new CheckedRun(verification::start, verification::answer, OwnTables.none(), MIRRORED_PAIR, false)
                         .verdict(tolerance)
                         .filter(AccuracyVerdict.Vouched.class::isInstance)
                         .isPresent()

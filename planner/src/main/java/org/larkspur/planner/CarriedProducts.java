@@ -10,7 +10,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
@@ -49,7 +49,19 @@ final class CarriedProducts {
         }
     }
 
-    private record Update(RowExpr before, RowExpr change) {}
+    /** The step is kept apart from the change, whose product a solver has just taken to find that step. */
+    private record Update(RowExpr before, double step, RowExpr change) {
+        static Update of(RowExpr before, double sign, RowExpr change) {
+            for (int at = 0; at < 2 && change.op().equals(new RowOp.Binary(BinaryOp.MULTIPLY)); at++) {
+                if (change.input(at).op() instanceof RowOp.Constant(Matrix step)
+                        && step.cols() == 1
+                        && SafeRange.containsAll(step)) {
+                    return new Update(before, sign * step.get(0, 0), change.input(1 - at));
+                }
+            }
+            return new Update(before, sign, change);
+        }
+    }
 
     CarriedProducts(Lowering lowering, Rounding rounding) {
         this.lowering = lowering;
@@ -73,7 +85,7 @@ final class CarriedProducts {
                 Optional<Aggregate> change = lowering.withTablesOf(with(product, side, update.change), whole)
                         .filter(_ -> last.get().hasDigits());
                 return change.isPresent()
-                        ? new Asked(change.get(), value -> carried(whole, last.get(), value))
+                        ? new Asked(change.get(), value -> carried(whole, last.get(), update.step, value))
                         : new Asked(whole, value -> noted(whole, value, last.get().peaks));
             }
         }
@@ -101,28 +113,29 @@ final class CarriedProducts {
             int at = lowering.isFitted(first) ? 0 : 1;
             UnaryOperator<RowExpr> weighted = part -> value.with(replaced(value.inputs(), at, part));
             return updatesIn(value.input(at)).stream()
-                    .map(update -> new Update(weighted.apply(update.before), weighted.apply(update.change)))
+                    .map(update -> new Update(weighted.apply(update.before), update.step, weighted.apply(update.change)))
                     .toList();
         }
         if (first.cols() != second.cols() || !lowering.isFitted(first) || !lowering.isFitted(second)) {
             return List.of();
         }
         return switch (function) {
-            case ADD -> List.of(new Update(first, second), new Update(second, first));
-            case SUBTRACT -> List.of(new Update(first, second.map(UnaryOp.NEGATE)));
+            case ADD -> List.of(Update.of(first, 1, second), Update.of(second, 1, first));
+            case SUBTRACT -> List.of(Update.of(first, -1, second));
             default -> List.of();
         };
     }
 
     /** A perturbed run carries the error of each addition. The rows would be summed anew too, and that error is not carried. */
-    private Matrix carried(Aggregate whole, Last last, Matrix change) {
+    private Matrix carried(Aggregate whole, Last last, double step, Matrix change) {
         double[] before = last.value.values();
         double[] kept = new double[before.length];
         double[] told = new double[before.length];
         Rounding own = rounding.of(whole.written());
         for (int i = 0; i < kept.length; i++) {
-            double sum = before[i] + change.values()[i];
-            boolean exact = isWhole(before[i]) && isWhole(change.values()[i]);
+            double added = step * change.values()[i];
+            double sum = before[i] + added;
+            boolean exact = isWhole(before[i]) && isWhole(step) && isWhole(change.values()[i]) && isWhole(added);
             Rounding ofCell = exact ? Rounding.NONE : own.ofCell(i / change.cols(), i % change.cols());
             kept[i] = ofCell.disturb(sum, Math.abs(sum));
             told[i] = ofCell.disturb(kept[i], last.peaks[i]);

@@ -1,0 +1,70 @@
+package org.larkspur.accuracy.tables;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.larkspur.algebra.rows.Design;
+import org.larkspur.algebra.rows.Perturbation;
+import org.larkspur.algebra.rows.PreparedColumn;
+import org.larkspur.algebra.rows.RowExpr;
+
+/**
+ * How far a perturbed run's cells in one column may be from the script's own.
+ *
+ * @param absolute what its fill, its limits and its shift have moved by
+ * @param relative a share of the cell before its shift, for a library function's rounding and for the move of the scale
+ * @param shift the column's, in the units of its cells
+ */
+record CellErrors(double absolute, double relative, double shift) {
+    /** {@link TableErrors} draws one to two times this, which is about what {@link Perturbation} gives a function's result. */
+    private static final double ROUNDING = 2 * Math.ulp(1.0);
+
+    /**
+     * Empty unless both designs have the same curves, and each curve is exact but for a library function at its very end.
+     *
+     * @param isExact whether a recipe has the same bits in every engine
+     * @param amplification of the run's rounding. What its numbers have moved by is amplified already
+     */
+    static Optional<List<CellErrors>> between(
+            Design own, Design perturbed, Predicate<RowExpr> isExact, double amplification) {
+        List<CellErrors> errors = new ArrayList<>();
+        for (int col = 0; col < own.cols(); col++) {
+            PreparedColumn one = own.columns().get(col);
+            PreparedColumn other = perturbed.columns().get(col);
+            RowExpr curve = one.curve().column();
+            if (!one.curve().equals(other.curve())
+                    || !roundsAtMostOnce(curve, isExact)
+                    || !roundsAtMostOnce(one.curve().gaps(), isExact)) {
+                return Optional.empty();
+            }
+            double bounds = Math.max(apart(one.low(), other.low()), apart(one.high(), other.high()));
+            double absolute = Math.max(bounds, apart(one.fill(), other.fill())) + apart(one.shift(), other.shift());
+            boolean same = one.equals(other) && isExact.test(curve);
+            errors.add(new CellErrors(
+                    Math.abs(one.scale()) * absolute,
+                    same ? 0 : amplification * ROUNDING + apart(one.scale(), other.scale()) / Math.abs(one.scale()),
+                    one.scale() * one.shift()));
+        }
+        boolean finite = errors.stream().allMatch(each -> Double.isFinite(each.absolute + each.relative));
+        return finite ? Optional.of(errors) : Optional.empty();
+    }
+
+    /** A sum within a row errs by last places of its terms, and not of its result. */
+    private static boolean roundsAtMostOnce(RowExpr curve, Predicate<RowExpr> isExact) {
+        return isExact.test(curve)
+                || (curve.inputs().stream().allMatch(input -> input.cols() == 1 && isExact.test(input))
+                        && Perturbation.rounds(curve));
+    }
+
+    private static double apart(double one, double other) {
+        return Double.compare(one, other) == 0 ? 0 : Math.abs(one - other);
+    }
+
+    /** A bound on the root of the sum of the errors' squares. */
+    double norm(ColumnSizes.Size cells, double rows) {
+        double root = Math.sqrt(rows);
+        double levels = Math.max(Math.abs(cells.centre()), Math.abs(cells.centre() + shift));
+        return absolute * root + relative * (cells.norm() + levels * root);
+    }
+}

@@ -1,0 +1,161 @@
+package org.larkspur.accuracy.tables;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.larkspur.algebra.Lru;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.rows.Design;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.planner.Question;
+import org.larkspur.planner.Reply;
+import org.larkspur.planner.rewrite.Factors;
+
+/** The wide X'X that the script's own run has asked for or multiplied with, which can stand in for its perturbed runs'. */
+public final class OwnTables {
+    /** A narrower table costs the sites no more than a few sums do. */
+    private static final int FEWEST_COLUMNS = Integer.getInteger("fewest", 17);
+
+    private static final int TABLES_REMEMBERED = 16;
+
+    private final Predicate<RowExpr> isExact;
+    private final boolean standIn;
+    private final Deque<Fragment> tables = new ArrayDeque<>();
+    private final Lru<RowExpr, Design> designs = new Lru<>(TABLES_REMEMBERED);
+    private final ColumnSizes sizes = new ColumnSizes();
+    private final Set<RowExpr> stoodIn = new HashSet<>();
+
+    /** One of them, and how far a perturbed run's cells are from its own. */
+    record Twin(Fragment own, List<CellErrors> errors) {}
+
+    /** @param isExact whether a recipe has the same bits in every engine */
+    public static OwnTables standingIn(Predicate<RowExpr> isExact) {
+        return new OwnTables(isExact, true);
+    }
+
+    /** For runs that are each to have tables of their own. */
+    public static OwnTables none() {
+        return new OwnTables(_ -> false, false);
+    }
+
+    private OwnTables(Predicate<RowExpr> isExact, boolean standIn) {
+        this.isExact = isExact;
+        this.standIn = standIn;
+    }
+
+    /** Whether it is the unweighted X'X of many columns, or a product with that. */
+    public static boolean isWideTable(Fragment fragment) {
+        List<RowExpr> operands = fragment.operands();
+        return (fragment instanceof Fragment.Moments || fragment instanceof Fragment.KeptGramProduct)
+                && operands.getFirst().cols() >= FEWEST_COLUMNS
+                && operands.getFirst().equals(operands.get(1))
+                && operands.getLast().equals(RowExpr.ONE);
+    }
+
+    public void asks(Question question) {
+        Fragment fragment = question.fragment();
+        if (standIn
+                && isWideTable(fragment)
+                && tables.stream().noneMatch(known -> areAlike(known, fragment) && hasColumnsOf(known, fragment))
+                && fragment.cohort().filters().stream().allMatch(isExact)) {
+            tables.addFirst(fragment);
+            if (tables.size() > TABLES_REMEMBERED) {
+                tables.removeLast();
+            }
+        }
+    }
+
+    public void isTold(Question question, Reply reply) {
+        Fragment fragment = question.fragment();
+        if (!standIn) {
+            return;
+        } else if (isWideTable(fragment) && reply instanceof Reply.Table(MomentTable table, Optional<Matrix> _)) {
+            sizes.noteTable(fragment.cohort(), columnsOf(fragment), designOf(columnsOf(fragment)), table);
+        } else if (fragment instanceof Fragment.Sums
+                && columnsOf(fragment).cols() >= FEWEST_COLUMNS - 1
+                && reply instanceof Reply.Value(Matrix sums, Optional<Matrix> _)
+                && tables.stream().anyMatch(table -> table.cohort().equals(fragment.cohort()))) {
+            List<RowExpr> factors = Factors.of(columnsOf(fragment));
+            if (factors.size() == 2 && factors.getFirst().equals(factors.getLast())) {
+                sizes.noteSquares(fragment.cohort(), Design.of(factors.getFirst()), sums);
+            }
+        }
+    }
+
+    public boolean haveStoodIn() {
+        return !stoodIn.isEmpty();
+    }
+
+    /** Then its cells are known to be continuous in all that rounding moves. */
+    public boolean isStandingIn(Question own) {
+        return isWideTable(own.fragment()) && stoodIn.contains(columnsOf(own.fragment()));
+    }
+
+    /** The nearest, since the script may have several that differ only in their numbers. */
+    Optional<Twin> twinOf(Fragment perturbed, Draw draw) {
+        Optional<Twin> nearest = Optional.empty();
+        for (Fragment own : tables) {
+            if (areAlike(own, perturbed)) {
+                Design design = designOf(columnsOf(own));
+                Design theirs = hasColumnsOf(own, perturbed) ? design : Design.of(columnsOf(perturbed));
+                Optional<Twin> twin = CellErrors.between(design, theirs, isExact, draw.amplification())
+                        .map(errors -> new Twin(own, errors));
+                nearest = twin.isPresent() && (nearest.isEmpty() || distance(twin.get()) < distance(nearest.get()))
+                        ? twin
+                        : nearest;
+            }
+        }
+        return nearest;
+    }
+
+    private static double distance(Twin twin) {
+        return twin.errors.stream()
+                .mapToDouble(errors -> errors.absolute() + errors.relative())
+                .sum();
+    }
+
+    /** Empty if they are too large. */
+    Optional<TableErrors> errorsOf(Twin twin, MomentTable table, Draw draw) {
+        return errorsOf(twin, ColumnSizes.in(table), ColumnSizes.rowsIn(table), draw);
+    }
+
+    /** Empty too if the script's replies have not told the size of some column. */
+    Optional<TableErrors> errorsOfProducts(Twin twin, Draw draw) {
+        RowExpr columns = columnsOf(twin.own);
+        return sizes.rows(twin.own.cohort(), columns)
+                .flatMap(rows -> sizes.of(twin.own.cohort(), designOf(columns))
+                        .flatMap(known -> errorsOf(twin, known, rows, draw)));
+    }
+
+    private Optional<TableErrors> errorsOf(Twin twin, List<ColumnSizes.Size> known, double rows, Draw draw) {
+        return TableErrors.of(twin.errors, known, rows, twin.own.lineage().a(), draw);
+    }
+
+    void standsIn(Twin twin) {
+        stoodIn.add(columnsOf(twin.own));
+    }
+
+    private Design designOf(RowExpr columns) {
+        return designs.find(columns).orElseGet(() -> designs.keep(columns, Design.of(columns)));
+    }
+
+    private static boolean areAlike(Fragment one, Fragment other) {
+        return one.getClass() == other.getClass()
+                && one.cohort().equals(other.cohort())
+                && columnsOf(one).cols() == columnsOf(other).cols();
+    }
+
+    private static boolean hasColumnsOf(Fragment one, Fragment other) {
+        return columnsOf(one).equals(columnsOf(other));
+    }
+
+    static RowExpr columnsOf(Fragment fragment) {
+        return fragment.operands().getFirst();
+    }
+}
