@@ -19,6 +19,7 @@ from ..harness.cluster import ANY_SCRIPT, Cluster
 from ..harness.command import ROOT, CommandFailed
 from . import books, printing
 from .descents import random_descent, random_textbook_descent
+from .designs import random_design
 from .feedback import random_feedback
 from .joins import random_join
 from .loops import random_loop
@@ -35,6 +36,7 @@ FAMILIES = {
     "joins": (random_join, 100),
     "loops": (random_loop, 25),
     "ties": (random_tie, 50),
+    "designs": (random_design, 50),
     "feedback": (random_feedback, 25),
     "descents": (random_descent, 200),
     "textbook": (random_textbook_descent, 200),
@@ -169,7 +171,7 @@ def trials(engine: Engine, family: str, seeds: range, shrinks=0) -> Iterator[Tri
         part = seeds[at : at + per_book * BOOKS_PER_CLUSTER]
         used = {book_of(family, seed) for seed in part}
         tables = ["codes", "labels", *books.FEATURES, *[books.TEXT] * (family == "portfolios")]
-        tables += books.MIXED if family in ("scripts", "portfolios", "joins", *DESCENTS) else ()
+        tables += books.MIXED if family in ("scripts", "portfolios", "joins", "designs", *DESCENTS) else ()
         tables += [books.AT_PARTNER + table for table in tables if family == "joins"]
         with engine.serving({book.dataset(table) for book in used for table in tables}) as session:
             with multiprocessing.get_context("fork").Pool(

@@ -74,6 +74,11 @@ def test_a_cohort_of_no_rows_sums_to_zero_across_sites():
         assert session.verdict(script).kind == Kind.RIGHT
 
 
+def test_no_use_of_a_wide_table_gets_a_wrong_answer(seeds):
+    few = seeds[: len(seeds) // SCRIPTS_PER_LOOP]
+    assert campaign("designs", few).returned > 0.15 * len(few)
+
+
 def test_no_loop_gets_a_wrong_answer(seeds):
     few = seeds[: len(seeds) // SCRIPTS_PER_LOOP]
     assert campaign("loops", few).returned > 0.4 * len(few)

@@ -138,10 +138,19 @@ final class CarriedProducts {
             boolean exact = isWhole(before[i]) && isWhole(step) && isWhole(change.values()[i]) && isWhole(added);
             Rounding ofCell = exact ? Rounding.NONE : own.ofCell(i / change.cols(), i % change.cols());
             kept[i] = ofCell.disturb(sum, Math.abs(sum));
-            told[i] = ofCell.disturb(kept[i], last.peaks[i]);
+            told[i] = toLastPlaceOf(last.peaks[i], ofCell.disturb(kept[i], last.peaks[i]));
         }
         noted(whole, new Matrix(change.rows(), change.cols(), kept), last.peaks);
         return new Matrix(change.rows(), change.cols(), told);
+    }
+
+    /**
+     * A sum over the rows has no finer digits than its terms. With finer ones a gradient can meet its penalty exactly, and a solver that
+     * goes on then divides zero by zero.
+     */
+    private static double toLastPlaceOf(double peak, double value) {
+        double rounded = Math.abs(value) < peak ? Math.ulp(peak) * Math.rint(value / Math.ulp(peak)) : value;
+        return rounded == 0 ? value : rounded;
     }
 
     private static boolean isWhole(double value) {

@@ -3,6 +3,7 @@ package org.larkspur.accuracy.tables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.MomentTable;
@@ -38,14 +39,25 @@ final class ColumnSizes {
         }
     }
 
-    /** With NaN for the norm of a column that is withheld. */
+    /** About the means, and NaN for a column whose sum or sum of squares is withheld. */
     static List<Size> in(MomentTable table) {
         List<Size> found = new ArrayList<>();
-        for (int col = 0; col < table.leftPivot().cols(); col++) {
-            found.add(new Size(
-                    table.leftPivot().get(0, col), Math.sqrt(table.cells().get(col, col))));
+        int ones = table.leftPivot().cols();
+        for (int col = 0; col < ones; col++) {
+            double sum = table.cells().get(col, ones);
+            double beyondPivot = sum / rowsIn(table);
+            double squares = Math.max(0, table.cells().get(col, col) - sum * beyondPivot);
+            found.add(new Size(table.leftPivot().get(0, col) + beyondPivot, Math.sqrt(squares)));
         }
         return found;
+    }
+
+    /** Whether the table has a cell in a column whose size it does not tell. */
+    static boolean lacksOneThatItNeeds(MomentTable table, List<Size> sizes) {
+        return IntStream.range(0, sizes.size())
+                .anyMatch(col -> Double.isNaN(sizes.get(col).norm)
+                        && IntStream.rangeClosed(0, sizes.size())
+                                .anyMatch(row -> !Double.isNaN(table.cells().get(row, col))));
     }
 
     static double rowsIn(MomentTable table) {

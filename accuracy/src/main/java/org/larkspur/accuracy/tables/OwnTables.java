@@ -120,9 +120,12 @@ public final class OwnTables {
                 .sum();
     }
 
-    /** Empty if they are too large. */
+    /** Empty if they are too large, or the table does not tell how large. */
     Optional<TableErrors> errorsOf(Twin twin, MomentTable table, Draw draw) {
-        return errorsOf(twin, ColumnSizes.in(table), ColumnSizes.rowsIn(table), draw);
+        List<ColumnSizes.Size> known = ColumnSizes.in(table);
+        return ColumnSizes.lacksOneThatItNeeds(table, known)
+                ? Optional.empty()
+                : errorsOf(twin, known, ColumnSizes.rowsIn(table), draw);
     }
 
     /** Empty too if the script's replies have not told the size of some column. */

@@ -67,10 +67,7 @@ public final class PerturbedTables {
                         new Reply.Value(errors.addedTo(product, ((Fragment.KeptGramProduct) asked).factor()), balances));
             case Reply.Table(MomentTable moments, Optional<Matrix> balances) ->
                 own.errorsOf(table.twin, moments, draw)
-                        .map(errors -> new Reply.Table(
-                                new MomentTable(
-                                        moments.leftPivot(), moments.rightPivot(), errors.addedTo(moments.cells())),
-                                balances));
+                        .map(errors -> new Reply.Table(errors.addedTo(moments), balances));
         };
         if (moved.isEmpty()) {
             found.keep(keyOf(asked), Optional.empty());

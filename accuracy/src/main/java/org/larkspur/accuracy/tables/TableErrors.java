@@ -1,9 +1,11 @@
 package org.larkspur.accuracy.tables;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.MomentTable;
 
 /**
  * What the errors of its cells do to one perturbed run's X'X.
@@ -70,17 +72,26 @@ final class TableErrors {
         return Optional.of(made);
     }
 
-    /** @param cells about the centres, with the sums in the last row and column */
-    Matrix addedTo(Matrix cells) {
-        double[] moved = cells.values().clone();
-        for (int j = 0, at = 0; j < norms.length; j++) {
-            for (int k = 0; k < norms.length; k++, at++) {
-                double bound = norms[j] * errors[k] + errors[j] * norms[k];
-                double common = bound == 0 ? 0 : alike * moved[at];
-                moved[at] += common + (Integer.bitCount(places[j] & places[k]) % 2 == 0 ? bound : -bound);
+    MomentTable addedTo(MomentTable table) {
+        int ones = norms.length - 1;
+        double[] offsets = new double[norms.length];
+        Arrays.setAll(offsets, j -> j == ones ? 0 : centres[j] - table.leftPivot().get(0, j));
+        double[] moved = table.cells().values().clone();
+        double rows = moved[moved.length - 1];
+        for (int j = 0, at = 0; j <= ones; j++) {
+            for (int k = 0; k <= ones; k++, at++) {
+                double error = cell(j, k);
+                double common = error == 0 || Math.max(j, k) == ones ? 0 : moved[at] - offsets[j] * offsets[k] * rows;
+                moved[at] += error + (offsets[j] * cell(ones, k) + offsets[k] * cell(j, ones)) + alike * common;
             }
         }
-        return new Matrix(cells.rows(), cells.cols(), moved);
+        return new MomentTable(table.leftPivot(), table.rightPivot(), new Matrix(ones + 1, ones + 1, moved));
+    }
+
+    /** About the centres. */
+    private double cell(int j, int k) {
+        double bound = norms[j] * errors[k] + errors[j] * norms[k];
+        return Integer.bitCount(places[j] & places[k]) % 2 == 0 ? bound : -bound;
     }
 
     /** @param product of the columns' X'X and the factor */

@@ -58,16 +58,25 @@ class TapeLoopsTest {
     }
 
     @Test
-    @KnownIssue(value = "K55: conjugate gradients that go on after converging make passes", symptom = "to be less than")
     void soDoThoseThatGoOnAfterTheyHaveConverged() throws InterruptedException {
+        assertStaysAtTheCentreFor(12);
+    }
+
+    @Test
+    @KnownIssue(value = "K55: conjugate gradients that go on long after converging make passes", symptom = "to be less than")
+    void andThoseThatGoOnUntilTheirRoundingGrows() throws InterruptedException {
+        assertStaysAtTheCentreFor(20);
+    }
+
+    private void assertStaysAtTheCentreFor(int turns) throws InterruptedException {
         String script = """
                 X = A[, 5:8] - 700; B = matrix(0, 4, 1); residual = y; r = t(X) %*% residual; p = r; rr = sum(r * r)
-                for (i in 1:20) {
+                for (i in 1:TURNS) {
                   q = X %*% p; alpha = rr / (sum(q ^ 2) + 12 * sum(p ^ 2))
                   B = B + alpha * p; residual = residual - alpha * q; r = t(X) %*% residual - 12 * B
                   previous = rr; rr = sum(r * r); p = r + (rr / previous) * p
                 }
-                """;
+                """.replace("TURNS", "" + turns);
 
         assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script)))
                 .isCloseTo(0, within(1e-9));
