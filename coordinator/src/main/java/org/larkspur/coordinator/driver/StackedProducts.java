@@ -13,7 +13,7 @@ import org.larkspur.accuracy.Total;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.kernels.Cellwise;
+import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.planner.Question;
 
 /**
