@@ -1034,3 +1034,5 @@ One entry for each bug, under its id.
 - [6000](6000-a-harder-yardstick.md) A harder yardstick, and each job's own caps
 - [6600](6600-attacking-declared-outcomes.md) Declared outcomes, attacked before they were built
 - [6601](6601-leaving-out-lenders-that-cannot-answer.md) Leaving out the lenders that cannot answer
+- [6301](6301-perturb-the-table-and-not-the-cells.md) Perturb the table, and not the cells
+- [6302](6302-one-trip-for-each-iteration.md) One round trip for each iteration

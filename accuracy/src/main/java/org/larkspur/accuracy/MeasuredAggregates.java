@@ -33,7 +33,8 @@ public final class MeasuredAggregates {
     public static Optional<MeasuredAggregates> of(
             Function<Rounding, PlannedRun> start, ReplySource source, double tolerance) throws InterruptedException {
         RangeVerification verification = new RangeVerification(start, source, AnswerStore.NONE);
-        boolean measured = new CheckedRun(verification::start, verification::answer, OwnTables.none(), MIRRORED_PAIR, false)
+        boolean measured = new CheckedRun(
+                                verification::start, verification::answer, OwnTables.none(), MIRRORED_PAIR, false)
                         .verdict(tolerance)
                         .filter(AccuracyVerdict.Vouched.class::isInstance)
                         .isPresent()

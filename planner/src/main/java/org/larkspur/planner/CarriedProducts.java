@@ -113,7 +113,8 @@ final class CarriedProducts {
             int at = lowering.isFitted(first) ? 0 : 1;
             UnaryOperator<RowExpr> weighted = part -> value.with(replaced(value.inputs(), at, part));
             return updatesIn(value.input(at)).stream()
-                    .map(update -> new Update(weighted.apply(update.before), update.step, weighted.apply(update.change)))
+                    .map(update ->
+                            new Update(weighted.apply(update.before), update.step, weighted.apply(update.change)))
                     .toList();
         }
         if (first.cols() != second.cols() || !lowering.isFitted(first) || !lowering.isFitted(second)) {

@@ -80,8 +80,7 @@ final class ColumnSizes {
 
     /** Of two sizes of one column, the smaller is the one about a centre nearer to its mean. */
     private void note(Cohort cohort, PreparedColumn column, Size ofCells) {
-        Size bare =
-                new Size(ofCells.centre / column.scale() + column.shift(), ofCells.norm / Math.abs(column.scale()));
+        Size bare = new Size(ofCells.centre / column.scale() + column.shift(), ofCells.norm / Math.abs(column.scale()));
         Key key = Key.of(cohort, column);
         if (Double.isFinite(bare.norm)
                 && sizes.find(key).filter(known -> known.norm <= bare.norm).isEmpty()) {

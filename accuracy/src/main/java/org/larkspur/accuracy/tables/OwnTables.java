@@ -20,7 +20,7 @@ import org.larkspur.planner.rewrite.Factors;
 /** The wide X'X that the script's own run has asked for or multiplied with, which can stand in for its perturbed runs'. */
 public final class OwnTables {
     /** A narrower table costs the sites no more than a few sums do. */
-    private static final int FEWEST_COLUMNS = Integer.getInteger("fewest", 17);
+    private static final int FEWEST_COLUMNS = 17;
 
     private static final int TABLES_REMEMBERED = 16;
 

@@ -43,7 +43,8 @@ public final class PerturbedTables {
                 .orElseGet(() -> found.keep(keyOf(fragment), search(fragment)))
                 .map(table -> new StandIn(
                         new Question(
-                                fragment.with(fragment.cohort(), table.twin.own().operands()),
+                                fragment.with(
+                                        fragment.cohort(), table.twin.own().operands()),
                                 question.sites(),
                                 question.origin()),
                         reply -> withErrors(fragment, table, reply)));
@@ -63,8 +64,8 @@ public final class PerturbedTables {
         Optional<Reply> moved = switch (reply) {
             case Reply.Refused _ -> Optional.of(reply);
             case Reply.Value(Matrix product, Optional<Matrix> balances) ->
-                table.ofProducts.map(errors ->
-                        new Reply.Value(errors.addedTo(product, ((Fragment.KeptGramProduct) asked).factor()), balances));
+                table.ofProducts.map(errors -> new Reply.Value(
+                        errors.addedTo(product, ((Fragment.KeptGramProduct) asked).factor()), balances));
             case Reply.Table(MomentTable moments, Optional<Matrix> balances) ->
                 own.errorsOf(table.twin, moments, draw)
                         .map(errors -> new Reply.Table(errors.addedTo(moments), balances));

@@ -50,7 +50,8 @@ final class TableErrors {
         int ones = cells.size();
         TableErrors made = new TableErrors(ones);
         SplittableRandom ofPair = new SplittableRandom(table + draw.number() / 2);
-        SplittableRandom ofRun = new SplittableRandom(~table + (draw.isAmplified() ? draw.number() / 2 : draw.number()));
+        SplittableRandom ofRun =
+                new SplittableRandom(~table + (draw.isAmplified() ? draw.number() / 2 : draw.number()));
         int stride = ofPair.nextInt() | 1;
         int first = ofPair.nextInt();
         for (int col = 0; col <= ones; col++) {
@@ -75,7 +76,8 @@ final class TableErrors {
     MomentTable addedTo(MomentTable table) {
         int ones = norms.length - 1;
         double[] offsets = new double[norms.length];
-        Arrays.setAll(offsets, j -> j == ones ? 0 : centres[j] - table.leftPivot().get(0, j));
+        Arrays.setAll(
+                offsets, j -> j == ones ? 0 : centres[j] - table.leftPivot().get(0, j));
         double[] moved = table.cells().values().clone();
         double rows = moved[moved.length - 1];
         for (int j = 0, at = 0; j <= ones; j++) {

@@ -36,8 +36,16 @@ class TableErrorsTest {
 
     @Test
     void anAmplifiedPairErrsExactlyOppositely() {
-        double[] one = errors(20, ERROR, new Draw(2, 256)).orElseThrow().addedTo(zeros(20)).cells().values();
-        double[] other = errors(20, ERROR, new Draw(3, 256)).orElseThrow().addedTo(zeros(20)).cells().values();
+        double[] one = errors(20, ERROR, new Draw(2, 256))
+                .orElseThrow()
+                .addedTo(zeros(20))
+                .cells()
+                .values();
+        double[] other = errors(20, ERROR, new Draw(3, 256))
+                .orElseThrow()
+                .addedTo(zeros(20))
+                .cells()
+                .values();
 
         assertThat(IntStream.range(0, one.length)).allMatch(cell -> one[cell] == -other[cell]);
     }
@@ -48,8 +56,9 @@ class TableErrorsTest {
     }
 
     private static Optional<TableErrors> errors(int cols, double error, Draw draw) {
-        List<CellErrors> cells =
-                IntStream.range(0, cols).mapToObj(_ -> new CellErrors(error, 0, 0)).toList();
+        List<CellErrors> cells = IntStream.range(0, cols)
+                .mapToObj(_ -> new CellErrors(error, 0, 0))
+                .toList();
         List<ColumnSizes.Size> sizes = IntStream.range(0, cols)
                 .mapToObj(col -> new ColumnSizes.Size(0, norm(col)))
                 .toList();

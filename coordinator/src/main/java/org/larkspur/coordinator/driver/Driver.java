@@ -101,7 +101,8 @@ public final class Driver implements Engine {
         rehearsed.take(submission).ifPresent(planner::learnFrom);
         try (CentralCores.Share share = cores.shareOf(MemoryAccount.current())) {
             ReplyLog log = new ReplyLog(
-                    new FitReplies(recovery.replies(share.whileAsking(new StackedProducts(new SiteReplies(federation, combine))))),
+                    new FitReplies(recovery.replies(
+                            share.whileAsking(new StackedProducts(new SiteReplies(federation, combine))))),
                     MOST_BYTES_LOGGED);
             return ScopedValue.where(MemoryAccount.OF_JOB, share)
                     .call(() -> run(attempt, planner, forcing, options, log));

@@ -74,7 +74,9 @@ class OneTableTest {
 
         assertThat((double) consortium.roundTrips).isBetween(turns, turns + TRIPS_BESIDE_THE_LOOP);
         assertThat((double) received(Fragment.KeptGramProduct.class).count()).isLessThan(consortium.roundTrips);
-        assertThat(received(Fragment.KeptGramProduct.class).mapToInt(Fragment::resultCols).max())
+        assertThat(received(Fragment.KeptGramProduct.class)
+                        .mapToInt(Fragment::resultCols)
+                        .max())
                 .hasValue(RUNS_OF_A_SOLVER);
     }
 
@@ -85,7 +87,8 @@ class OneTableTest {
 
         assertRight(script);
 
-        assertThat(received(Fragment.KeptGramProduct.class).filter(consortium.refuses)).hasSize(1);
+        assertThat(received(Fragment.KeptGramProduct.class).filter(consortium.refuses))
+                .hasSize(1);
         assertThat(received(Fragment.Cross.class).count()).isLessThan(TRIPS_BESIDE_THE_LOOP);
     }
 

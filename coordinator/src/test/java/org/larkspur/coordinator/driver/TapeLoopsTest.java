@@ -63,7 +63,9 @@ class TapeLoopsTest {
     }
 
     @Test
-    @KnownIssue(value = "K55: conjugate gradients that go on long after converging make passes", symptom = "to be less than")
+    @KnownIssue(
+            value = "K55: conjugate gradients that go on long after converging make passes",
+            symptom = "to be less than")
     void andThoseThatGoOnUntilTheirRoundingGrows() throws InterruptedException {
         assertStaysAtTheCentreFor(20);
     }

@@ -176,7 +176,10 @@ public final class Bilinear {
                 }
                 split.products.add(new Patch(b, key, block.first(), block.second()));
                 split.kept.add(block.needs());
-            } else if (Math.min(block.needs().left().cardinality(), block.needs().right().cardinality()) <= NARROW) {
+            } else if (Math.min(
+                            block.needs().left().cardinality(),
+                            block.needs().right().cardinality())
+                    <= NARROW) {
                 split.tables.add(block.needs());
             } else {
                 return Optional.empty();
