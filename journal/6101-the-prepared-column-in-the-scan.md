@@ -1,7 +1,7 @@
 # The prepared column in the scan
 
 **The problem.** A site shared work only between equal whole formulas. On the tape every job has its own columns, caps and fills, so each computed all its cells in every pass, one operator at a time.
-In a profile of 70 descents, their arithmetic was 16% of the lender's time, and making their rows about 55%.
+In a profile of 70 descents, their arithmetic was 16% of the lender's time, and making their rows about half.
 
 **Method.** One lender of 100,800 rows, seed 61017, an open site, each job with its own caps. Ten descents warm the JVM, and the other 70 are timed together. Four cores of a busy machine, one run each, so a figure
 is good to about a tenth. Seven answers were checked against NumPy in each run; the worst was off by 2.8e-11, as before. A *µs* is the lender's CPU time for each of its rows, for all 70 jobs.

@@ -26,6 +26,9 @@ public final class StackedEvidence {
     /** A thread's search for unequal pairs gives up after so many times the threshold in rows. */
     private static final int PATIENCE = 32;
 
+    /** All threads together give up after so many threads' shares, or a site with many would search most of its rows. */
+    private static final int MOST_SEARCHERS = 4;
+
     private final Rules rules;
     private final PanelColumns columns;
     private final long batchLength;
@@ -38,6 +41,7 @@ public final class StackedEvidence {
     private final MagnitudeSums rawSample;
 
     private volatile boolean paired;
+    private long rowsPaired;
     private long rows;
     private long batches;
 
@@ -142,7 +146,8 @@ public final class StackedEvidence {
             if (rawSample != null) {
                 rawSample.addRows(panel, tileRows.list(), tileRows.count(), tileWeights);
             }
-            paired = hasSeenEnough();
+            rowsPaired += tileRows.count();
+            paired = hasSeenEnough() || rowsPaired >= (long) MOST_SEARCHERS * PATIENCE * rules.threshold();
         }
     }
 

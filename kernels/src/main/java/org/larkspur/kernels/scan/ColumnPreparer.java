@@ -8,7 +8,6 @@ import java.nio.ByteOrder;
 import java.util.List;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorShuffle;
 import org.larkspur.algebra.rows.PreparedColumn;
 
@@ -46,6 +45,12 @@ public final class ColumnPreparer {
 
     private final int first;
 
+    /** Whether any column needs these steps. */
+    private final boolean floors;
+
+    private final boolean caps;
+    private final boolean moves;
+
     /**
      * @param positions for each column, the panel's. They are quickest in rising order
      * @param first the place of the first column in a row that is written
@@ -55,6 +60,9 @@ public final class ColumnPreparer {
         this.positions = positions;
         numbersAt = new int[positions.length];
         this.first = first;
+        floors = columns.stream().anyMatch(column -> column.low() > Double.NEGATIVE_INFINITY);
+        caps = columns.stream().anyMatch(column -> column.high() < Double.POSITIVE_INFINITY);
+        moves = columns.stream().anyMatch(column -> column.shift() != 0 || column.scale() != 1);
         int[] firsts = firstsOfVectors(positions);
         starts = new int[firsts.length - 1];
         places = new int[starts.length];
@@ -113,12 +121,14 @@ public final class ColumnPreparer {
         int start = starts[vector];
         for (int i = from, place = at + places[vector]; i < to; i++, place += stride) {
             DoubleVector x = Lanes.load(cells, curves.offsetOf(rows[i]), start).rearrange(order);
-            x.blend(low, x.lt(low))
-                    .blend(high, high.lt(x))
-                    .blend(fill, x.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES))
-                    .sub(shift)
-                    .mul(scale)
-                    .intoArray(out, place);
+            if (floors) {
+                x = x.blend(low, x.lt(low));
+            }
+            if (caps) {
+                x = x.blend(high, high.lt(x));
+            }
+            x = x.blend(fill, x.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES));
+            x.sub(shift).mul(scale).intoArray(out, place);
         }
     }
 
@@ -149,11 +159,11 @@ public final class ColumnPreparer {
     /** Sets the totals at its places to those of the listed rows' cells, or of their squares. */
     public void total(RowPanel curves, int[] rows, int count, boolean squared, ColumnTotals out) {
         for (int vector = 0; vector < starts.length; vector++) {
-            total(curves, rows, count, vector, squared ? 1 : 0, out);
+            total(curves, rows, count, vector, squared, out);
         }
     }
 
-    private void total(RowPanel curves, int[] rows, int count, int vector, double squared, ColumnTotals out) {
+    private void total(RowPanel curves, int[] rows, int count, int vector, boolean squared, ColumnTotals out) {
         DoubleVector low = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + LOW);
         DoubleVector high = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + HIGH);
         DoubleVector fill = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + FILL);
@@ -162,7 +172,6 @@ public final class ColumnPreparer {
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
         DoubleVector floor = DoubleVector.broadcast(SPECIES, Lanes.FAINT);
-        VectorMask<Double> squares = one.eq(squared);
         DoubleVector least = DoubleVector.broadcast(SPECIES, Double.POSITIVE_INFINITY);
         DoubleVector greatest = DoubleVector.broadcast(SPECIES, Double.NEGATIVE_INFINITY);
         DoubleVector sum = zero;
@@ -174,12 +183,19 @@ public final class ColumnPreparer {
         int start = starts[vector];
         for (int i = 0; i < count; i++) {
             DoubleVector x = Lanes.load(cells, curves.offsetOf(rows[i]), start).rearrange(order);
-            x = x.blend(low, x.lt(low))
-                    .blend(high, high.lt(x))
-                    .blend(fill, x.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES))
-                    .sub(shift)
-                    .mul(scale);
-            x = x.mul(x, squares);
+            if (floors) {
+                x = x.blend(low, x.lt(low));
+            }
+            if (caps) {
+                x = x.blend(high, high.lt(x));
+            }
+            x = x.blend(fill, x.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES));
+            if (moves) {
+                x = x.sub(shift).mul(scale);
+            }
+            if (squared) {
+                x = x.mul(x);
+            }
             DoubleVector after = sum.add(x);
             DoubleVector taken = after.sub(sum);
             lost = lost.add(sum.sub(after.sub(taken)).add(x.sub(taken)));
@@ -212,12 +228,14 @@ public final class ColumnPreparer {
         long place = (long) places[vector] * Double.BYTES;
         for (int i = from; i < to; i++) {
             DoubleVector x = Lanes.load(cells, curves.offsetOf(rows[i]), start).rearrange(order);
-            x.blend(low, x.lt(low))
-                    .blend(high, high.lt(x))
-                    .blend(fill, x.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES))
-                    .sub(shift)
-                    .mul(scale)
-                    .intoMemorySegment(into, out.offsetOf(rows[i]) + place, ByteOrder.LITTLE_ENDIAN);
+            if (floors) {
+                x = x.blend(low, x.lt(low));
+            }
+            if (caps) {
+                x = x.blend(high, high.lt(x));
+            }
+            x = x.blend(fill, x.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES));
+            x.sub(shift).mul(scale).intoMemorySegment(into, out.offsetOf(rows[i]) + place, ByteOrder.LITTLE_ENDIAN);
         }
     }
 }
