@@ -3,6 +3,7 @@ package org.larkspur.coordinator.driver;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedMap;
@@ -75,6 +76,11 @@ final class CentralCores {
                 awaitCore();
             }
             memory.hold(part, cells);
+        }
+
+        @Override
+        public void share(Map<?, Long> cellsByKey) throws InterruptedException {
+            memory.share(cellsByKey);
         }
 
         @Override

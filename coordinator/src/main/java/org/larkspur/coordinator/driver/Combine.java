@@ -3,6 +3,7 @@ package org.larkspur.coordinator.driver;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.lang.ref.WeakReference;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -19,12 +20,16 @@ import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.planner.Reply;
 
 /** Merges the sites' partials. It is the only edge from the sites to the centre. */
 final class Combine {
     private static final long MOST_CELLS_REMEMBERED = 8 << 20;
     private static final int STEPS_OF_A_SHORT_RECIPE = 128;
+
+    /** A merge has so many arrays of a table's size at once, whatever the number of sites. */
+    private static final int ARRAYS_OF_A_MERGE = 12;
 
     /** The very objects that a table was made of. Each job gets them only once its sites have confirmed them. */
     private record Merged(List<WeakReference<MomentTable>> parts, Combined.Tabled table) {
@@ -42,7 +47,7 @@ final class Combine {
             .build();
 
     /** @param rows of the dataset, at all its sites */
-    Combined of(Partials partials, long rows) {
+    Combined of(Partials partials, long rows) throws InterruptedException {
         Optional<LarkspurException> refusal = partials.refusal();
         if (refusal.isPresent()) {
             return new Combined.Exact(new Reply.Refused(refusal.get()));
@@ -82,8 +87,14 @@ final class Combine {
         return Matrix.row(cells);
     }
 
-    private Combined table(Fragment.Moments moments, List<MomentTable> parts, long rows) {
-        return merged.asMap()
+    private Combined table(Fragment.Moments moments, List<MomentTable> parts, long rows) throws InterruptedException {
+        Merged earlier = merged.getIfPresent(parts.getFirst());
+        if (earlier != null && earlier.isOf(parts)) {
+            return earlier.table();
+        }
+        MemoryAccount.current()
+                .hold(this, (long) ARRAYS_OF_A_MERGE * parts.getFirst().cells().values().length);
+        Combined table = merged.asMap()
                 .compute(
                         parts.getFirst(),
                         (_, known) -> known != null && known.isOf(parts)
@@ -91,6 +102,8 @@ final class Combine {
                                 : new Merged(
                                         parts.stream().map(WeakReference::new).toList(), merge(moments, parts, rows)))
                 .table();
+        MemoryAccount.current().hold(this, 0);
+        return table;
     }
 
     /** Each site chose its own pivots. All are moved to those of the site with the most weight. */
@@ -108,8 +121,18 @@ final class Combine {
         }
         toldSizes(parts).ifPresent(cancelled::add);
         List<Matrix> likely = List.copyOf(cancelled);
-        List<Matrix> moved =
-                parts.stream().map(part -> aboutPivotsOf(heaviest, part)).toList();
+        // One at a time, since a copy of each would double what the job holds.
+        List<Matrix> moved = new AbstractList<>() {
+            @Override
+            public Matrix get(int site) {
+                return aboutPivotsOf(heaviest, parts.get(site));
+            }
+
+            @Override
+            public int size() {
+                return parts.size();
+            }
+        };
         // A site whose pivot was far off has rounded its cells at that size.
         double[] before = new double[heaviest.cells().values().length];
         for (int site = 0; site < parts.size(); site++) {
@@ -138,6 +161,8 @@ final class Combine {
     private static List<Matrix> likelySizesOfGram(Partials partials, long rows) {
         return partials.cells().stream()
                 .map(gram -> likelySizes(gram, (double) rows))
+                .reduce((one, other) -> Cellwise.zip(BinaryOp.ADD, one, other))
+                .stream()
                 .toList();
     }
 

@@ -67,13 +67,13 @@ final class DividedSteps implements Federation {
     private static boolean fits(Work work) {
         long cells = 0;
         for (Fragment fragment : work.fragments()) {
-            cells += (fragment instanceof Fragment.Moments ? 1 : 2) * cellsOf(fragment);
+            cells += mostCellsOf(fragment);
         }
         return cells <= MOST_CELLS && EncodedWork.surelyHolds(work);
     }
 
-    private static long cellsOf(Fragment fragment) {
-        return (long) fragment.resultRows() * fragment.resultCols();
+    private static long mostCellsOf(Fragment fragment) {
+        return (fragment instanceof Fragment.Moments ? 1L : 2L) * fragment.resultRows() * fragment.resultCols();
     }
 
     private final class Step {
@@ -144,7 +144,7 @@ final class DividedSteps implements Federation {
                     if (replies.get(i) == Refusal.TOO_LARGE) {
                         tooLarge.add(asked.get(i).lineage());
                     } else {
-                        cellsAnswered += cellsOf(asked.get(i));
+                        cellsAnswered += mostCellsOf(asked.get(i));
                     }
                 }
             });

@@ -52,9 +52,13 @@ final class SiteReplies implements ReplySource {
         RoundTrip trip = new RoundTrip(questions, federation, keeping);
         trip.make(fragment -> marked.getOrDefault(fragment, fragment));
         Map<Lineage, Combined> combined = new HashMap<>();
+        for (Question question : questions) {
+            if (!combined.containsKey(question.lineage())) {
+                combined.put(question.lineage(), combine.of(trip.answersTo(question), rowsOf(question)));
+            }
+        }
         return questions.stream()
-                .map(question -> combined.computeIfAbsent(
-                        question.lineage(), _ -> combine.of(trip.answersTo(question), rowsOf(question))))
+                .map(question -> combined.get(question.lineage()))
                 .toList();
     }
 

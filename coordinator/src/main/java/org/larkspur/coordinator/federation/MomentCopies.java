@@ -1,5 +1,7 @@
 package org.larkspur.coordinator.federation;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import org.larkspur.algebra.Lru;
@@ -17,14 +19,18 @@ final class MomentCopies {
 
     private final Lru<Key, MomentTable> copies;
 
+    /** Also those that have made room, but that a job still holds and has paid for. */
+    private final Cache<Key, MomentTable> held =
+            Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+
     MomentCopies(long maxBytes) {
         this.copies = new Lru<>(maxBytes, MomentCopies::sizeOf);
     }
 
-    /** The same object for the same bytes, for as long as it is kept. */
+    /** The same object for the same bytes, for as long as it is kept here or by a job. */
     MomentTable keep(SiteId site, ByteString encoded) {
         Key key = new Key(site, MomentTables.digest(encoded));
-        return find(key).orElseGet(() -> add(key, MomentTables.decode(encoded)));
+        return find(key).orElseGet(() -> add(key, held.get(key, _ -> MomentTables.decode(encoded))));
     }
 
     Optional<MomentTable> confirmed(SiteId site, ByteString digest) {

@@ -23,7 +23,7 @@ final class RecentMoments {
                 .put(site, version);
     }
 
-    synchronized Map<SiteId, DataVersion> versionsOf(Fragment.Moments moments) {
+    private synchronized Map<SiteId, DataVersion> versionsOf(Fragment.Moments moments) {
         return Map.copyOf(asked.find(moments.lineage()).orElse(Map.of()));
     }
 

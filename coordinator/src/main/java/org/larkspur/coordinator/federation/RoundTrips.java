@@ -70,6 +70,10 @@ final class RoundTrips {
         return term;
     }
 
+    long nanos() {
+        return hub.clock().nanos();
+    }
+
     long termAt(SiteId site) {
         return hub.member(site).termHere(term);
     }

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
@@ -59,6 +60,8 @@ final class JobMemory {
     private final Map<AnalystId, Share> shares = new HashMap<>();
     private final SequencedSet<Account> holders = new LinkedHashSet<>();
     private final SequencedSet<Account> waiting = new LinkedHashSet<>();
+    private final SharedParts<Account> sharedParts =
+            new SharedParts<>((job, bytes) -> count(job, job.held + bytes, job.reserved));
     private final long limit;
     private final long mostForOneJob;
     private final LongSupplier nanos;
@@ -90,6 +93,7 @@ final class JobMemory {
         private final Semaphore admitted = new Semaphore(0);
         private final Share share;
         private final IntSupplier priorityNow;
+        private Set<?> sharedKeys = Set.of();
         private int priority;
         private volatile long held;
         private long counted;
@@ -137,17 +141,43 @@ final class JobMemory {
         @Override
         public void hold(Object part, long cells) {
             long more = cells * Double.BYTES - parts.getOrDefault(part, 0L);
-            if (more > 0 && held + more > mostForOneJob) {
-                throw MemoryAccount.exhausted(mostForOneJob);
-            }
+            requireWithinBounds(more);
             if (cells > 0) {
                 giveWayIfAsked();
             }
-            if (more != 0 && !change(this, held + more)) {
+            if (more != 0 && !change(this, more)) {
                 throw new Suspended();
             }
             if (more != 0) {
                 parts.put(part, cells * Double.BYTES);
+            }
+        }
+
+        @Override
+        public void share(Map<?, Long> cellsByKey) {
+            if (cellsByKey.keySet().equals(sharedKeys)) {
+                return;
+            }
+            synchronized (JobMemory.this) {
+                leaveSharedParts();
+                long more = sharedParts.bytesUnpaid(cellsByKey);
+                requireWithinBounds(more);
+                if (!change(this, more)) {
+                    throw new Suspended();
+                }
+                sharedParts.join(this, cellsByKey);
+                sharedKeys = Set.copyOf(cellsByKey.keySet());
+            }
+        }
+
+        private void leaveSharedParts() {
+            sharedParts.leave(this, sharedKeys);
+            sharedKeys = Set.of();
+        }
+
+        private void requireWithinBounds(long more) {
+            if (more > 0 && held + more > mostForOneJob) {
+                throw MemoryAccount.exhausted(mostForOneJob);
             }
         }
 
@@ -196,6 +226,7 @@ final class JobMemory {
                 waiting.remove(this);
                 admitted.drainPermits();
                 suspended = false;
+                leaveSharedParts();
                 count(this, 0, 0);
                 review();
             }
@@ -215,7 +246,8 @@ final class JobMemory {
     }
 
     /** @return false if there is no room. The reservation then at least doubles, so that happens to a job only a few times */
-    private synchronized boolean change(Account account, long held) {
+    private synchronized boolean change(Account account, long bytes) {
+        long held = account.held + bytes;
         account.needed = Math.max(account.needed, held);
         long more = countedFor(account, held) - account.counted;
         if (more > 0 && used + more > roomToGrow(account, held)) {

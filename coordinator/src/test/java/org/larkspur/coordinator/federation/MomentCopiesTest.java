@@ -34,6 +34,13 @@ class MomentCopiesTest {
                 .containsExactly(true, false, true);
     }
 
+    @Test
+    void aTableThatAJobStillHoldsIsNotDecodedASecondTime() {
+        MomentTable held = copies.keep(SITE, table(1));
+        Stream.of(2, 3).forEach(value -> copies.keep(SITE, table(value)));
+        assertThat(copies.keep(SITE, table(1))).isSameAs(held);
+    }
+
     private static ByteString table(double value) {
         Matrix pivot = Matrix.filled(1, 99, 0);
         return MomentTables.encode(new MomentTable(pivot, pivot, Matrix.filled(100, 100, value)))

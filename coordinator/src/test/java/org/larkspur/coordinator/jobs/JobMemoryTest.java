@@ -17,6 +17,7 @@ import java.util.concurrent.TransferQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -254,6 +255,37 @@ class JobMemoryTest {
 
         assertThatThrownBy(() -> account.run(cancelledInARoundTrip, never, () -> {}))
                 .isInstanceOf(InterruptedException.class);
+    }
+
+    @Test
+    void aSharedPartIsCountedOnceUntilItsLastUserLeaves() {
+        List<JobMemory.Account> users = Stream.generate(() -> memory.open(new AnalystId("ada"), () -> 0))
+                .limit(40)
+                .toList();
+        users.forEach(job -> job.share(Map.of("table", CELLS / 4L)));
+        users.getLast().share(Map.of("table", CELLS / 4L, "another", 10L));
+        for (JobMemory.Account job : users) {
+            assertThat(memory.held() / Double.BYTES).isEqualTo(CELLS / 4 + 10);
+            job.close();
+        }
+        assertThat(memory.held()).isZero();
+    }
+
+    @Test
+    void aJobWaitsForRoomForAPartThatNobodyElseHas() throws Exception {
+        LongJob first = start("ada", CELLS);
+        JobMemory.Account account = memory.open(new AnalystId("bob"), () -> 0);
+        JobMemory.Work<Long> sharing = () -> {
+            account.share(Map.of("table", CELLS / 2L));
+            return account.held();
+        };
+        FutureTask<Long> job = new FutureTask<>(() -> account.run(sharing, () -> {}, () -> {}));
+        Thread.ofPlatform().start(job);
+        await().atMost(Coordinators.PATIENCE).until(account::isWaiting);
+
+        first.end();
+
+        assertThat(job.get() / Double.BYTES).isEqualTo(CELLS / 2);
     }
 
     private LongJob start(String analyst, int cells) {

@@ -1,5 +1,6 @@
 package org.larkspur.language.value;
 
+import java.util.Map;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 
@@ -16,6 +17,17 @@ public interface MemoryAccount {
      * @param part replaces what the same part said before
      */
     void hold(Object part, long cells) throws InterruptedException;
+
+    /**
+     * The same for things that are one object for all the jobs that name them by equal keys, and so are counted once.
+     *
+     * @param cellsByKey replaces all that the job has shared before
+     */
+    default void share(Map<?, Long> cellsByKey) throws InterruptedException {
+        hold(
+                MemoryAccount.class,
+                cellsByKey.values().stream().mapToLong(Long::longValue).sum());
+    }
 
     /** Ends the run if its memory is wanted for another job. */
     default void giveWayIfAsked() {}
