@@ -10,6 +10,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.AxisNames;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
@@ -44,7 +45,7 @@ import org.larkspur.planner.cost.Estimate;
 /**
  * An engine whose scripts are single words. {@code draw} writes a random matrix from the arguments {@code rows},
  * {@code cols} and {@code seed}; {@code hold} does the same once released, and so does {@code persist}, whose
- * attempt alone can be resumed, and {@code hoard}, which needs much memory; the rest fail in their several ways.
+ * attempt alone can be resumed, and {@code hoard}, which needs much memory, and {@code stock}, of which three fit; the rest fail in their several ways.
  */
 public final class ScriptedEngine implements Engine {
     public static final Estimate ESTIMATE = new Estimate(3, 100, 50, 1, 64, 0.25, 0, 0);
@@ -60,6 +61,9 @@ public final class ScriptedEngine implements Engine {
     public final CountDownLatch release = new CountDownLatch(1);
     /** Of the sites that scripts need if they have the argument {@code remote}. It changes nothing in how they run. */
     public volatile Availability remote = Availability.AVAILABLE;
+
+    /** Whether the jobs with that argument count as waiting for a reply. */
+    public volatile boolean remoteOwesReplies;
 
     /** Whether the jobs with that argument find a site unreachable if they look. */
     public volatile boolean remoteIsLost;
@@ -83,7 +87,7 @@ public final class ScriptedEngine implements Engine {
         if (submission.script().equals("trip")) {
             throw new StackOverflowError("a secret");
         }
-        if (!Set.of("draw", "hold", "persist", "stop", "crash", "spoil", "gorge", "relapse", "hoard", "loop")
+        if (!Set.of("draw", "hold", "persist", "stop", "crash", "spoil", "gorge", "relapse", "hoard", "stock", "loop")
                         .contains(submission.script())
                 && !submission.script().startsWith("#")) {
             throw new LarkspurException(ErrorCode.SCRIPT_ERROR, "unknown word", "Try draw.", 7);
@@ -125,6 +129,10 @@ public final class ScriptedEngine implements Engine {
                 claimHalfOfTheHeap(attempt);
                 hold(attempt);
             }
+            case "stock" -> {
+                MemoryAccount.current().hold(attempt, Runtime.getRuntime().maxMemory() / 12 / Double.BYTES);
+                hold(attempt);
+            }
             case "loop" -> {
                 while (!release.await(10, TimeUnit.MILLISECONDS)) {
                     if (submission.args().containsKey("large")) {
@@ -164,6 +172,20 @@ public final class ScriptedEngine implements Engine {
     @Override
     public Availability availability(SiteChoice choice, Set<DatasetName> datasets) {
         return datasets.isEmpty() || choice.named().equals(Set.of(NEARBY)) ? Availability.AVAILABLE : remote;
+    }
+
+    @Override
+    public Set<SiteId> sitesOf(SiteChoice choice, Set<DatasetName> datasets) {
+        return datasets.isEmpty() ? Set.of() : Set.of(new SiteId("lender-01"));
+    }
+
+    @Override
+    public Map<AttemptId, Set<SiteId>> sitesAwaited() {
+        return started.stream()
+                .distinct()
+                .filter(attempt -> remoteOwesReplies
+                        && requests.get(attempt.job()).submission().args().containsKey("remote"))
+                .collect(Collectors.toMap(attempt -> attempt, _ -> Set.of(new SiteId("lender-01"))));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.driver;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -16,6 +17,7 @@ import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
@@ -138,6 +140,16 @@ public final class Driver implements Engine {
     @Override
     public Availability availability(SiteChoice choice, Set<DatasetName> datasets) {
         return consortium.among(choice).availability(datasets);
+    }
+
+    @Override
+    public Set<SiteId> sitesOf(SiteChoice choice, Set<DatasetName> datasets) {
+        return consortium.among(choice).sitesOf(datasets);
+    }
+
+    @Override
+    public Map<AttemptId, Set<SiteId>> sitesAwaited() {
+        return consortium.sitesAwaited();
     }
 
     @Override

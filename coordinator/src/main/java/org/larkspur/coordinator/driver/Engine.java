@@ -1,10 +1,12 @@
 package org.larkspur.coordinator.driver;
 
+import java.util.Map;
 import java.util.Set;
 import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.planner.Explanation;
@@ -30,6 +32,12 @@ public interface Engine {
     boolean hasOutage();
 
     Availability availability(SiteChoice choice, Set<DatasetName> datasets);
+
+    /** Those of the chosen sites that may hold one of the datasets. */
+    Set<SiteId> sitesOf(SiteChoice choice, Set<DatasetName> datasets);
+
+    /** For each open attempt, the sites that owe it a reply. */
+    Map<AttemptId, Set<SiteId>> sitesAwaited();
 
     /** @throws LarkspurException that names the site, if {@link #availability} is {@code UNREACHABLE} for a site's silence */
     void requireSites(SiteChoice choice, Set<DatasetName> datasets);

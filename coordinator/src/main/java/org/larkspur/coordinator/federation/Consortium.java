@@ -1,11 +1,13 @@
 package org.larkspur.coordinator.federation;
 
+import java.util.Map;
 import java.util.Set;
 import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.planner.cost.Conditions;
 
 /** All the sites, as the leading coordinator knows them. */
@@ -28,6 +30,16 @@ public interface Consortium extends Conditions {
 
     default Availability availability(Set<DatasetName> datasets) {
         return Availability.AVAILABLE;
+    }
+
+    /** Those that may hold one of the datasets. */
+    default Set<SiteId> sitesOf(Set<DatasetName> datasets) {
+        return Set.of();
+    }
+
+    /** For each open attempt, the sites that owe it a reply. */
+    default Map<AttemptId, Set<SiteId>> sitesAwaited() {
+        return Map.of();
     }
 
     /** @throws LarkspurException if a site that may hold one of the datasets counts as unreachable. No site is asked */

@@ -2,6 +2,7 @@ package org.larkspur.coordinator.federation;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
@@ -28,6 +29,11 @@ record NamedSites(Hub hub, SiteChoice choice) implements Consortium {
     @Override
     public Availability availability(Set<DatasetName> datasets) {
         return hub.availabilityOf(hub.sitesNeeded(choice, datasets));
+    }
+
+    @Override
+    public Set<SiteId> sitesOf(Set<DatasetName> datasets) {
+        return hub.sitesNeeded(choice, datasets).stream().map(Member::site).collect(Collectors.toSet());
     }
 
     @Override

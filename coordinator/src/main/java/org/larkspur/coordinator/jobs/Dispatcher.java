@@ -3,6 +3,7 @@ package org.larkspur.coordinator.jobs;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,8 +21,10 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.federation.Availability;
+import org.larkspur.coordinator.jobs.SlowSiteSurvey.State;
 import org.larkspur.coordinator.ledger.Job;
 import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.Ledger;
@@ -42,10 +45,20 @@ final class Dispatcher {
 
         volatile Attempt attempt;
         boolean hasThread;
+        long startNumber;
         Future<?> deadline;
 
         Tracked(Job job) {
             this.job = job;
+        }
+
+        SlowSiteSurvey.Seen seen(Map<AttemptId, Set<SiteId>> awaited) {
+            if (hasThread && !attempt.waitsForMemory()) {
+                Set<SiteId> sites = awaited.getOrDefault(attempt.id(), Set.of());
+                return new SlowSiteSurvey.Seen(job.id(), job.analyst(), State.RUNNING, attempt.memory(), sites);
+            }
+            return new SlowSiteSurvey.Seen(
+                    job.id(), job.analyst(), hasThread ? State.WAITING_FOR_MEMORY : State.QUEUED, 0, Set.of());
         }
     }
 
@@ -61,6 +74,7 @@ final class Dispatcher {
     private final Scheduler.Repetition checkpointing;
     private final ThreadFactory threads;
     private final Function<AttemptId, Optional<String>> waitReasons;
+    private long starts;
     private boolean stopped;
     private boolean lacksThreads;
 
@@ -223,22 +237,41 @@ final class Dispatcher {
     }
 
     private void rearrange() {
-        Map<JobId, Availability> surveyed =
-                outages.survey(jobsIfAnyWaits(), id -> attempt(id).flatMap(Attempt::knownNeeds));
+        Set<JobId> jobs = jobsIfAnyWaits();
+        outages.retain(jobs);
+        Function<JobId, Optional<OutageWatch.Known>> known = id -> attempt(id).flatMap(Attempt::knownNeeds);
+        Map<JobId, Availability> surveyed = new HashMap<>(outages.survey(jobs, known));
         outages.failuresOf(neverStarted(surveyed.keySet())).forEach(this::failTogether);
+        if (!jobs.isEmpty()) {
+            SlowSiteSurvey now = surveyOf(context.engine().sitesAwaited());
+            now.judge(outages.sitesNeeded(now.waiting(), known))
+                    .forEach((id, sites) -> surveyed.merge(
+                            id, sites, (outage, _) -> outage == Availability.AVAILABLE ? sites : outage));
+        }
         synchronized (this) {
             queue.note(surveyed);
-            tracked.keySet()
-                    .forEach(id -> attempt(id)
-                            .ifPresent(attempt -> attempt.noteSiteLost(surveyed.get(id) == Availability.UNREACHABLE)));
+            tracked.keySet().forEach(id -> attempt(id).ifPresent(attempt -> attempt.noteSites(surveyed.get(id))));
             queue.inTheWay().forEach(id -> attempt(id).ifPresent(Attempt::suspend));
             if (runningWith(surveyed, Availability.AVAILABLE).anyMatch(Attempt::waitsForMemory)) {
                 runningWith(surveyed, Availability.DELAYED)
                         .filter(attempt -> attempt.memory() > 0)
                         .forEach(Attempt::suspend);
+                // They would notice only at their next round trip.
+                runningWith(surveyed, Availability.SLOW)
+                        .filter(Attempt::isAskedForItsMemory)
+                        .forEach(Attempt::suspend);
             }
             startWhatFits();
         }
+    }
+
+    private synchronized SlowSiteSurvey surveyOf(Map<AttemptId, Set<SiteId>> awaited) {
+        return new SlowSiteSurvey(
+                tracked.values().stream()
+                        .sorted(Comparator.comparingLong(job -> -job.startNumber))
+                        .map(job -> job.seen(awaited))
+                        .toList(),
+                limits);
     }
 
     private synchronized List<JobId> neverStarted(Collection<JobId> jobs) {
@@ -287,6 +320,7 @@ final class Dispatcher {
                 attempt.start(threads, () -> threadEnded(job));
                 job.attempt = attempt;
                 job.hasThread = true;
+                job.startNumber = ++starts;
                 lacksThreads = false;
             } catch (RuntimeException | OutOfMemoryError e) {
                 queue.putBack(job.job.analyst(), job.job.id());

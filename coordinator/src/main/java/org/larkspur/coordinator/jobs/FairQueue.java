@@ -21,8 +21,8 @@ import org.larkspur.coordinator.federation.Availability;
 /**
  * Decides which job runs next: one of the highest priority, and of those the oldest of the analyst who has the fewest running.
  * So that no job waits for ever, one that has waited ten minutes takes every tenth place, whatever its priority.
- * A job that needs a missing site is passed over, and one that is running gives up its place if another can use it. Not
- * thread-safe.
+ * A job that needs a missing site is passed over, and one that is running gives up its place if another can use it. So it is
+ * with a slow site's jobs, but only within a priority. Not thread-safe.
  */
 final class FairQueue {
     /** Bounds the jobs that start out of turn, only to fail. */
@@ -72,30 +72,45 @@ final class FairQueue {
         availability = surveyed;
     }
 
-    /** As many running jobs that need a missing site as there are others waiting for their places, the newest first. */
+    /** As many running jobs that need a missing or slow site as there are others waiting for their places, the newest first. */
     Set<JobId> inTheWay() {
         Set<JobId> found = new HashSet<>();
         long wanted = 0;
-        for (Share share : shares.values()) {
+        int ofAll = highestPriorityAmongAble(shares.keySet());
+        for (AnalystId analyst : shares.keySet()) {
+            Share share = shares.get(analyst);
             long able = withSites(share.waiting, Availability.AVAILABLE).count();
             int free = limits.runningPerAnalyst() - share.running.size();
-            List<JobId> own = delayed(share)
+            List<JobId> own = heldUp(analyst, highestPriorityAmongAble(Set.of(analyst)))
                     .limit(able == 0 ? 0 : Math.max(0, able - free))
                     .toList();
             found.addAll(own);
             wanted += Math.clamp(free + own.size(), 0L, able);
         }
         long lacking = wanted == 0 ? 0 : wanted - (limits.running() - running) - found.size();
-        found.addAll(shares.values().stream()
-                .flatMap(this::delayed)
+        found.addAll(shares.keySet().stream()
+                .flatMap(analyst -> heldUp(analyst, ofAll))
                 .filter(job -> !found.contains(job))
                 .limit(Math.max(0, lacking))
                 .toList());
         return found;
     }
 
-    private Stream<JobId> delayed(Share share) {
-        return withSites(share.running.reversed(), Availability.DELAYED);
+    private int highestPriorityAmongAble(Set<AnalystId> analysts) {
+        return analysts.stream()
+                .flatMap(analyst -> withSites(shares.get(analyst).waiting, Availability.AVAILABLE)
+                        .map(job -> priorities.applyAsInt(analyst, job)))
+                .max(Comparator.naturalOrder())
+                .orElse(Integer.MIN_VALUE);
+    }
+
+    /** The running jobs that would give up their places to a job of that priority. */
+    private Stream<JobId> heldUp(AnalystId analyst, int priority) {
+        Set<JobId> newestFirst = shares.get(analyst).running.reversed();
+        return Stream.concat(
+                withSites(newestFirst, Availability.DELAYED),
+                withSites(newestFirst, Availability.SLOW)
+                        .filter(job -> priorities.applyAsInt(analyst, job) <= priority));
     }
 
     private Stream<JobId> withSites(Set<JobId> jobs, Availability sites) {
@@ -106,7 +121,7 @@ final class FairQueue {
         if (running >= limits.running()) {
             return Optional.empty();
         }
-        return first(limits.runningPerAnalyst(), job -> availability.get(job) == Availability.AVAILABLE)
+        return first(limits.runningPerAnalyst(), job -> availability.get(job) == Availability.AVAILABLE || isSlow(job))
                 .or(() -> first(limits.runningPerAnalyst(), job -> !availability.containsKey(job)));
     }
 
@@ -127,7 +142,13 @@ final class FairQueue {
                 .filter(share -> share.getValue().running.size() < mostPerAnalyst)
                 .flatMap(share -> candidates(share.getKey(), share.getValue()))
                 .filter(next -> mayStart.test(next.job))
-                .min(Comparator.<Candidate>comparingInt(next -> -next.priority).thenComparingInt(Candidate::running));
+                .min(Comparator.<Candidate>comparingInt(next -> -next.priority)
+                        .thenComparing(next -> isSlow(next.job))
+                        .thenComparingInt(Candidate::running));
+    }
+
+    private boolean isSlow(JobId job) {
+        return availability.get(job) == Availability.SLOW;
     }
 
     private Stream<Candidate> candidates(AnalystId analyst, Share share) {

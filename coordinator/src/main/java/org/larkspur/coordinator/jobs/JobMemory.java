@@ -203,6 +203,10 @@ final class JobMemory {
             suspended = true;
         }
 
+        boolean isAskedToGiveWay() {
+            return suspended;
+        }
+
         long held() {
             return held;
         }

@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells the jobs that need a missing site from those that do not, whether or not they have started. Not thread-safe.
+ * Tells which sites jobs need, and whether one of those is missing, whether or not they have started. Not thread-safe.
  */
 final class OutageWatch {
     private static final Logger LOG = LoggerFactory.getLogger(OutageWatch.class);
@@ -51,16 +51,26 @@ final class OutageWatch {
         this.engine = engine;
     }
 
-    /** Empty if there is no outage. Compiles each job's script once, so call it with no lock held. It may leave some jobs for the next call.
-     */
-    Map<JobId, Availability> survey(Set<JobId> jobs, Function<JobId, Optional<Known>> known) {
-        Map<JobId, Availability> found = new HashMap<>();
-        if (jobs.isEmpty() || !engine.hasOutage()) {
-            needs.clear();
-            return found;
-        }
+    /** Forgets all other jobs. */
+    void retain(Set<JobId> jobs) {
         needs.keySet().retainAll(jobs);
-        Map<Need, Availability> asked = new HashMap<>();
+    }
+
+    /** Empty if there is no outage. */
+    Map<JobId, Availability> survey(Set<JobId> jobs, Function<JobId, Optional<Known>> known) {
+        return jobs.isEmpty() || !engine.hasOutage()
+                ? Map.of()
+                : ask(jobs, known, need -> engine.availability(need.choice, need.datasets));
+    }
+
+    Map<JobId, Set<SiteId>> sitesNeeded(Set<JobId> jobs, Function<JobId, Optional<Known>> known) {
+        return ask(jobs, known, need -> engine.sitesOf(need.choice, need.datasets));
+    }
+
+    /** Compiles each job's script once, so call it with no lock held. It may leave some jobs for the next call. */
+    private <T> Map<JobId, T> ask(Set<JobId> jobs, Function<JobId, Optional<Known>> known, Function<Need, T> question) {
+        Map<JobId, T> found = new HashMap<>();
+        Map<Need, T> asked = new HashMap<>();
         long began = nanos.getAsLong();
         for (JobId job : jobs) {
             if (Thread.currentThread().isInterrupted()) {
@@ -74,7 +84,7 @@ final class OutageWatch {
                     needs.put(job, needOf(documents.request(job).submission()));
                 }
                 Need now = known.apply(job).map(needs.get(job)::given).orElse(needs.get(job));
-                found.put(job, asked.computeIfAbsent(now, need -> engine.availability(need.choice, need.datasets)));
+                found.put(job, asked.computeIfAbsent(now, question));
             } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError e) {
                 LOG.debug("job {}: its sites are not known, so it waits its usual turn", job, e);
             }

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.larkspur.algebra.Repeat;
 import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
@@ -102,6 +104,49 @@ class JobLimitsTest {
             assertThat(ada.awaitEnd(running).get("state").asText()).isEqualTo("COMPLETED");
             assertThat(ada.job(running).get("attempt").asInt()).isOne();
             assertThat(ada.awaitEnd(queued).get("state").asText()).isEqualTo("COMPLETED");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 9, bob", "9, 3, ada"})
+    void aSlowSitesJobsMakeRoomForOneThatDoesNotNeedIt(int places, int ofAnAnalyst, String analyst) throws IOException {
+        try (Coordinators cluster = start(new JobLimits(places, ofAnAnalyst, 99, 99, 9, DAY))) {
+            Analyst ada = cluster.leader().ada();
+            List<String> slow = Stream.generate(() -> ada.submit("{'script': 'hold', 'args': {'remote': 1}}"))
+                    .limit(5)
+                    .toList();
+            await().until(() -> cluster.engine.started.size() == 3);
+            cluster.engine.remoteOwesReplies = true;
+
+            Analyst other = cluster.leader().as(analyst);
+            String quick = other.submit("{'script': 'draw'}");
+
+            await().until(() -> other.job(quick).get("state").asText().equals("COMPLETED"));
+            assertThat(cluster.engine.interrupted).containsOnly(new AttemptId(new JobId(slow.get(2)), 1));
+            cluster.engine.release.countDown();
+            for (String id : slow) {
+                assertThat(ada.awaitEnd(id).get("state").asText()).isEqualTo("COMPLETED");
+                assertThat(ada.job(id).get("attempt").asInt()).isOne();
+            }
+        }
+    }
+
+    @Test
+    void theyGiveUpTheirMemoryTooWithoutWaitingForItsReply() throws IOException {
+        try (Coordinators cluster = start(JobLimits.STANDARD)) {
+            Analyst ada = cluster.leader().ada();
+            List<String> slow = Stream.generate(() -> ada.submit("{'script': 'stock', 'args': {'remote': 1}}"))
+                    .limit(5)
+                    .toList();
+            await().until(() -> holdersOfMemory(ada).size() == 3);
+            cluster.engine.remoteOwesReplies = true;
+
+            String other = ada.submit("{'script': 'stock'}");
+
+            await().until(() -> holdersOfMemory(ada).contains(other));
+            cluster.engine.release.countDown();
+            slow.forEach(
+                    id -> assertThat(ada.awaitEnd(id).get("state").asText()).isEqualTo("COMPLETED"));
         }
     }
 
