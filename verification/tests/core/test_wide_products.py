@@ -9,8 +9,11 @@ from .. import expect
 # With its perturbed runs, a round trip of 300 units fits in a site's memory, and one of 313 does not.
 ROWS, COLUMNS, UNITS, PASSES = 120, 2000, 313, 2
 
+# More columns than a site's X'X may have.
+TILED = 1600
 
-def test_a_loop_on_a_wide_product_completes(tmp_path, monkeypatch):
+
+def test_a_loop_on_a_wide_product_and_a_wider_gram_matrix_complete(tmp_path, monkeypatch):
     features = np.random.default_rng(7).uniform(1, 2, (ROWS, COLUMNS)).round(3)
     write_split(tmp_path / "data", "features", features, {"north": ROWS})
     script = f"""
@@ -26,3 +29,9 @@ def test_a_loop_on_a_wide_product_completes(tmp_path, monkeypatch):
     monkeypatch.setenv("LARKSPUR_COORDINATOR_JAVA_OPTIONS", "-Xms128m -Xmx1g")
     with running_cluster(tmp_path / "run", tmp_path / "data", rtt_ms=1) as cluster:
         expect.matches(cluster.run(script, {}, timeout=120), W=weights)
+
+        centred = features[:, :TILED] - features[:, :TILED].mean(axis=0)
+        gram = f'X = read("features")[, 1:{TILED}]; X = X - colMeans(X); write(t(X) %*% X, "G")'
+        outcome = cluster.run(gram, {}, timeout=120)
+        expect.matches(outcome, G=centred.T @ centred)
+        assert np.array_equal(outcome.outputs["G"], outcome.outputs["G"].T)

@@ -3,6 +3,8 @@ package org.larkspur.planner;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.larkspur.algebra.fragment.TableLimit;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.cost.CostModel;
 import org.larkspur.planner.cost.Estimate;
 import org.larkspur.planner.loops.LogisticAggregate;
@@ -31,6 +33,7 @@ public record DescentChoice(int line, Estimate stepped, Estimate predicted, Loop
                 Optional<LogisticAggregate> gradient = reader.read(
                                 result.aggregate().written())
                         .filter(found -> found.isGradientOfColumns()
+                                && hasATable(found.model().design())
                                 && result.aggregate().joined().isEmpty());
                 if (gradient.isPresent() && (insisted || turns >= FEWEST_TURNS)) {
                     Estimate predicted = without(plan, loop, turns)
@@ -45,6 +48,11 @@ public record DescentChoice(int line, Estimate stepped, Estimate predicted, Loop
             }
         }
         return Optional.empty();
+    }
+
+    /** The proof needs a bound that the sites take from the design's X'X. */
+    private static boolean hasATable(RowExpr design) {
+        return TableLimit.admits(design.cols(), design.cols());
     }
 
     private static Estimate without(Plan plan, PlanNode.Loop loop, long turns) {

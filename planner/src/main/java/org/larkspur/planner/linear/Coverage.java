@@ -2,6 +2,7 @@ package org.larkspur.planner.linear;
 
 import java.util.BitSet;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.TableLimit;
 import org.larkspur.algebra.rows.RowExpr;
 
 /** A table, and the columns of each atom that it covers or is wanted for. */
@@ -25,7 +26,11 @@ public record Coverage(TableKey key, BitSet left, BitSet right) {
 
     /** The whole table if at least half of the columns are wanted, since other jobs' subsets then come free. */
     public Coverage rounded() {
-        return 2 * left.cardinality() >= key.left().cols() ? whole() : this;
+        return 2 * left.cardinality() >= key.left().cols() && whole().fitsAtASite() ? whole() : this;
+    }
+
+    public boolean fitsAtASite() {
+        return TableLimit.admits(left.cardinality(), right.cardinality());
     }
 
     public long cells() {

@@ -32,7 +32,7 @@ public record GramDecision(GramPlace place, Map<RowExpr, BitSet> columns, boolea
         Coverage wanted = table.union(new Coverage(
                 key, columns.getOrDefault(key.left(), table.left()), columns.getOrDefault(key.right(), table.right())));
         if (groups.together(key.datasets())) {
-            return wanted.rounded();
+            return wanted.fitsAtASite() ? wanted.rounded() : need;
         }
         return MaskedProduct.of(wanted.fragment(), groups).isPresent() ? wanted : need;
     }

@@ -93,11 +93,14 @@ public final class Lowering {
         Set<Bound> premises = new LinkedHashSet<>();
         Fragment fragment =
                 stages.contains(Stage.LOGICAL) ? rules.apply(Stage.LOGICAL, written, premises::add) : written;
-        List<SeparateSites.Piece> pieces = separateSites.apply(fragment).orElse(List.of());
+        List<SeparateSites.Piece> pieces =
+                ProductTiles.of(separateSites.apply(fragment).orElse(List.of()));
         Optional<Bilinear> bilinear = (pieces.isEmpty() ? acrossSites(fragment) : hoistGram.apply(fragment))
                 .filter(found -> !found.needs().isEmpty()
                         && found.needs().stream()
-                                .allMatch(need -> isLocal(need) || (pieces.isEmpty() && mayBeMasked(need))));
+                                .allMatch(need -> pieces.isEmpty()
+                                        ? isLocal(need) || mayBeMasked(need)
+                                        : isLocal(need) && need.fitsAtASite()));
         if (pieces.isEmpty() && stages.contains(Stage.LOGICAL)) {
             bilinear.ifPresent(found -> found.countSharedRowsOf(this::isLocal));
         }

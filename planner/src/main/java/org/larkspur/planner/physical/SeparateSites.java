@@ -40,10 +40,14 @@ public final class SeparateSites {
         this.groups = groups;
     }
 
-    /** A fragment, and the rows and columns of the whole aggregate to which its cells are added. */
-    public record Piece(Fragment fragment, int[] rows, int[] cols) {
+    /**
+     * A fragment, and the rows and columns of the whole aggregate to which its cells are added.
+     *
+     * @param mirrored whether they are added across the diagonal too
+     */
+    public record Piece(Fragment fragment, int[] rows, int[] cols, boolean mirrored) {
         static Piece whole(Fragment fragment) {
-            return new Piece(fragment, null, null);
+            return new Piece(fragment, null, null, false);
         }
 
         public boolean isWhole() {
@@ -78,7 +82,7 @@ public final class SeparateSites {
                                 .map(filter -> project(filter, owner))
                                 .toList());
                 Fragment piece = groups.localize(fragment.with(cohort, parts)).orElseThrow();
-                pieces.add(new Piece(piece, left.positions, totalled ? new int[] {0} : right.positions));
+                pieces.add(new Piece(piece, left.positions, totalled ? new int[] {0} : right.positions, false));
             }
         }
         return Optional.of(pieces);
@@ -132,6 +136,9 @@ public final class SeparateSites {
             for (int row = 0; row < part.rows(); row++) {
                 for (int col = 0; col < part.cols(); col++) {
                     cells[piece.rows[row] * cols + piece.cols[col]] += part.get(row, col);
+                    if (piece.mirrored) {
+                        cells[piece.cols[col] * cols + piece.rows[row]] += part.get(row, col);
+                    }
                 }
             }
         }

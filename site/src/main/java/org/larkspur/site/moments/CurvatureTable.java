@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.TableLimit;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.gate.view.ColumnView;
@@ -27,7 +28,8 @@ record CurvatureTable(Fragment.Moments moments, ColumnView design) {
                 .distinct()
                 .sorted()
                 .toArray();
-        if (used.length == 0 || 2 * used.length >= found.base().cols()) {
+        int all = found.base().cols();
+        if (used.length == 0 || (2 * used.length >= all && TableLimit.admits(all, all))) {
             return of(curvature, found.base(), view);
         }
         int[] among = Arrays.stream(view.columns())

@@ -19,6 +19,7 @@ import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.TableLimit;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
@@ -33,7 +34,6 @@ import org.larkspur.gate.TableEvidence;
 import org.larkspur.gate.TableOutline;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.view.ColumnView;
-import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.memory.BuildQueue;
 import org.larkspur.site.memory.SharedBuilds;
 import org.larkspur.site.memory.WorkMemory;
@@ -48,9 +48,6 @@ import org.larkspur.site.store.Table;
  * reads as the sequence of passes that it is.
  */
 public final class MomentService {
-    /** A build of so many fits in {@link WorkMemory#LARGEST_BUILD}. */
-    private static final long MOST_CELLS = 1560L * 1560;
-
     private static final int MOST_FACTOR_COLUMNS = 16;
 
     /** A bound is found before its thread does anything else, so a small one need not wait behind the builds. */
@@ -226,8 +223,7 @@ public final class MomentService {
     }
 
     private static boolean fits(Fragment.Moments moments) {
-        long cells = (long) Panel.widthFor(moments.resultRows()) * moments.resultCols();
-        return cells <= MOST_CELLS;
+        return TableLimit.admits(moments.left().cols(), moments.right().cols());
     }
 
     private KeptTable table(Request request, Fragment.Moments moments) {
