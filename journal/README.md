@@ -1030,3 +1030,6 @@ One entry for each bug, under its id.
 - [6100](6100-stored-amounts-keep-their-first-currency.md) Stored amounts keep their first currency
 - [6200](6200-a-job-says-whom-it-leaves-out.md) A job says whom it leaves out
 - [6300](6300-K19-a-remainder-must-be-rounding-and-say-nothing.md) K19: a remainder must be rounding, and say nothing of the label
+- [6801](6801-every-answer-is-charged.md) Every answer is charged before it is asked for
+- [6802](6802-a-slow-sites-jobs-give-way.md) A slow site's jobs give way
+- [6803](6803-the-planner-knows-the-widest-table.md) The planner knows the widest table

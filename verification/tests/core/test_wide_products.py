@@ -13,7 +13,7 @@ ROWS, COLUMNS, UNITS, PASSES = 120, 2000, 313, 2
 TILED = 1600
 
 
-def test_a_loop_on_a_wide_product_and_a_wider_gram_matrix_complete(tmp_path, monkeypatch):
+def test_a_loop_on_a_wide_product_and_wider_products_complete(tmp_path, monkeypatch):
     features = np.random.default_rng(7).uniform(1, 2, (ROWS, COLUMNS)).round(3)
     write_split(tmp_path / "data", "features", features, {"north": ROWS})
     script = f"""
@@ -35,3 +35,6 @@ def test_a_loop_on_a_wide_product_and_a_wider_gram_matrix_complete(tmp_path, mon
         outcome = cluster.run(gram, {}, timeout=120)
         expect.matches(outcome, G=centred.T @ centred)
         assert np.array_equal(outcome.outputs["G"], outcome.outputs["G"].T)
+
+        oblong = f'X = read("features"); write(t(X[, 1:{TILED // 2}]) %*% sqrt(X), "G")'
+        expect.matches(cluster.run(oblong, {}, timeout=120), G=features[:, : TILED // 2].T @ np.sqrt(features))

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
@@ -32,11 +33,13 @@ class WidePlansTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"t(X) %*% X, 3", "t(X) %*% exp(X), 4"})
-    void aLargeProductIsAskedForInTiles(String product, int tiles) {
+    @ValueSource(strings = {"t(X) %*% X", "t(X) %*% exp(X)", "t(X[, 1:1590]) %*% exp(X)"})
+    void aLargeProductIsAskedForInTiles(String product) {
         Plan plan = planner(1600, "w = " + product).plan(Forcing.parse(Map.of()));
 
-        assertThat(sentBy(plan)).hasSize(tiles).allMatch(sent -> sent.resultRows() == 800 && sent.resultCols() == 800);
+        assertThat(sentBy(plan))
+                .hasSizeBetween(7, 8)
+                .allMatch(sent -> Math.min(sent.resultRows(), sent.resultCols()) <= 200);
     }
 
     @ParameterizedTest

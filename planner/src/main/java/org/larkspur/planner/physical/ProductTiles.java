@@ -10,10 +10,11 @@ import org.larkspur.planner.physical.SeparateSites.Piece;
 
 /** Cuts a product that is too large for one pass at a site into tiles. Of an X'X it takes one triangle, so the result is symmetric. */
 final class ProductTiles {
-    /** What a pass has room for, even if the columns are shifted. */
+    /** What a pass has room for, even if one side is shifted. */
     private static final long MOST_CELLS = 1_300_000;
 
-    private static final int LONGEST_SIDE = 1000;
+    /** Leaves room for two shifted sides, whose stored columns a site multiplies too. */
+    private static final int CELLS_OF_A_TILE = 400_000;
 
     private ProductTiles() {}
 
@@ -32,28 +33,30 @@ final class ProductTiles {
 
     private static void cut(Piece piece, Fragment.Cross product, List<Piece> tiles) {
         boolean symmetric = product.left().equals(product.right()) && Arrays.equals(piece.rows(), piece.cols());
-        List<int[]> lefts = bandsOf(product.left());
-        List<int[]> rights = bandsOf(product.right());
-        for (int i = 0; i < lefts.size(); i++) {
-            for (int j = symmetric ? i : 0; j < rights.size(); j++) {
-                tiles.add(new Piece(
-                        new Fragment.Cross(
-                                product.cohort(),
-                                product.left().select(lefts.get(i)),
-                                product.right().select(rights.get(j))),
-                        placed(lefts.get(i), piece.rows()),
-                        placed(rights.get(j), piece.cols()),
-                        symmetric && i != j));
-            }
+        boolean cutsRight = product.right().cols() <= product.left().cols();
+        RowExpr wide = cutsRight ? product.left() : product.right();
+        int narrow = Math.min(product.left().cols(), product.right().cols());
+        int count = Math.ceilDiv(narrow, Math.max(1, CELLS_OF_A_TILE / widthAtASite(wide)));
+        for (int i = 0; i < count; i++) {
+            int end = (i + 1) * narrow / count;
+            int[] band = IntStream.range(i * narrow / count, end).toArray();
+            int[] across = IntStream.range(0, symmetric ? end : wide.cols()).toArray();
+            int[] rows = cutsRight ? across : band;
+            int[] cols = cutsRight ? band : across;
+            Fragment tile = new Fragment.Cross(
+                    product.cohort(),
+                    product.left().select(rows),
+                    product.right().select(cols));
+            tiles.add(new Piece(tile, placed(rows, piece.rows()), placed(cols, piece.cols()), symmetric));
         }
     }
 
-    private static List<int[]> bandsOf(RowExpr side) {
-        int count = Math.ceilDiv(side.cols(), LONGEST_SIDE);
-        return IntStream.range(0, count)
-                .mapToObj(band -> IntStream.range(band * side.cols() / count, (band + 1) * side.cols() / count)
-                        .toArray())
-                .toList();
+    /** A site multiplies by all of a dataset's columns, whichever of them are wanted. */
+    private static int widthAtASite(RowExpr side) {
+        return RowExpr.inputsFirst(List.of(side)).stream()
+                .mapToInt(RowExpr::cols)
+                .max()
+                .orElseThrow();
     }
 
     /** @param positions null if the piece is the whole aggregate */

@@ -43,7 +43,7 @@ public final class SeparateSites {
     /**
      * A fragment, and the rows and columns of the whole aggregate to which its cells are added.
      *
-     * @param mirrored whether they are added across the diagonal too
+     * @param mirrored whether those above the diagonal stand in for those below
      */
     public record Piece(Fragment fragment, int[] rows, int[] cols, boolean mirrored) {
         static Piece whole(Fragment fragment) {
@@ -135,9 +135,13 @@ public final class SeparateSites {
             Matrix part = values.get(p);
             for (int row = 0; row < part.rows(); row++) {
                 for (int col = 0; col < part.cols(); col++) {
-                    cells[piece.rows[row] * cols + piece.cols[col]] += part.get(row, col);
-                    if (piece.mirrored) {
-                        cells[piece.cols[col] * cols + piece.rows[row]] += part.get(row, col);
+                    int i = piece.rows[row];
+                    int j = piece.cols[col];
+                    if (!piece.mirrored || i <= j) {
+                        cells[i * cols + j] += part.get(row, col);
+                    }
+                    if (piece.mirrored && i < j) {
+                        cells[j * cols + i] += part.get(row, col);
                     }
                 }
             }
