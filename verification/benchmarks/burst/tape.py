@@ -11,11 +11,12 @@ import numpy as np
 
 from ...harness.data import LoanData
 from .cohorts import Cohort
-from .jobs import DENSE_COLUMNS, Job, Logistic, Pca, Preparation
+from .jobs import DENSE_COLUMNS, Job, Logistic, Newton, Pca, Preparation, Ridge
 from .mixes import Arrival, deal
 from .refusals import LenderRules
 
 PREPARATIONS = (("zero", "log"), ("zero", "cap"), ("mean", "cap"))
+OWN_PERCENTILES, AGREED_PERCENTILE = (95, 99.9), 99
 
 # A table of moments may withhold a cell with up to 99 terms.
 FEWEST_TERMS = 100
@@ -29,13 +30,18 @@ class TooFewRows(Exception):
     pass
 
 
-def on_tape(arrivals: list[Arrival], data: LoanData, seed: int, approved: bool = False) -> list[Arrival]:
-    """Sites that admit only approved scripts refuse more."""
+def on_tape(
+    arrivals: list[Arrival], data: LoanData, seed: int, approved: bool = False, own_caps: bool = True
+) -> list[Arrival]:
+    """Sites that admit only approved scripts refuse more. Without `own_caps`, all jobs agree on theirs."""
     rules = _rules_by_lender(data) if approved else {}
     cohorts = {arrival.job.design.cohort for arrival in arrivals}
     screens = {cohort: _Screen(data, cohort, rules) for cohort in cohorts}
-    caps = _caps(data["loans"])
-    hands = deal([Preparation(fill, tail, caps) for fill, tail in PREPARATIONS], len(arrivals), Random(seed))
+    random = Random(seed)
+    ways = deal(list(PREPARATIONS), len(arrivals), random)
+    percentiles = [random.uniform(*OWN_PERCENTILES) if own_caps else AGREED_PERCENTILE for _ in arrivals]
+    caps = _caps(data["loans"], percentiles)
+    hands = [Preparation(fill, tail, own) for (fill, tail), own in zip(ways, caps, strict=True)]
     return [
         replace(arrival, job=screens[arrival.job.design.cohort].fitted(arrival.job, preparation))
         for arrival, preparation in zip(arrivals, hands, strict=True)
@@ -50,10 +56,11 @@ def _rules_by_lender(data: LoanData) -> dict[int, LenderRules]:
     }
 
 
-def _caps(loans: np.ndarray) -> tuple[float, ...]:
-    """As a team would agree on them: the 99th percentile of the cells that are not zero, to two digits."""
+def _caps(loans: np.ndarray, percentiles: list[float]) -> list[tuple[float, ...]]:
+    """For each percentile, that of every column's cells that are not zero, to two digits."""
     sample = loans[:: 1 + len(loans) // ROWS_SAMPLED, :DENSE_COLUMNS]
-    return tuple(float(f"{cap:.2g}") for cap in np.nanpercentile(np.where(sample > 0, sample, np.nan), 99, axis=0))
+    exact = np.nanpercentile(np.where(sample > 0, sample, np.nan), percentiles, axis=0)
+    return [tuple(float(f"{cap:.2g}") for cap in caps) for caps in exact]
 
 
 class _Screen:
@@ -84,12 +91,13 @@ class _Screen:
                 self._paired[column] &= (pairs[column, self._paired] >= FEWEST_TERMS).all()
 
     def fitted(self, job: Job, preparation: Preparation) -> Job:
-        """A mean needs the count of the gaps, and a PCA every cell of X'X.
+        """A mean needs the count of the gaps, and a PCA or a Hessian every cell of X'X.
 
         With gaps as zeros, a sum over all the rows less one over the cohort gives the sum over the others.
         """
         usable = self._common & (self._common_outside if preparation.fill == "zero" else self._countable)
-        usable &= self._paired | (not isinstance(job, Pca))
+        whole = isinstance(job, Pca) or (isinstance(job, Newton) and job.solver == "solve")
+        usable &= self._paired | (not whole)
         usable &= np.isin(np.arange(DENSE_COLUMNS), job.design.columns)
         if preparation.tail == "cap" and not isinstance(job, Pca):
             self._drop_rare_pairs(job, usable)
@@ -101,9 +109,9 @@ class _Screen:
 
     def _drop_rare_pairs(self, job: Job, usable: np.ndarray) -> None:
         """No sum may be a polynomial in both columns of one. The column that is in most pairs goes first."""
-        if isinstance(job, Logistic):
+        if not isinstance(job, Ridge):
             usable &= ~self._rare_pairs[:-1, -1]
-            if not job.monitored or job.signed_labels:
-                return
+        if isinstance(job, Logistic) and (not job.monitored or job.signed_labels):
+            return
         while (pairs := (self._rare_pairs[:-1, :-1] & np.outer(usable, usable)).sum(axis=1)).any():
             usable[pairs.argmax()] = False
