@@ -18,3 +18,5 @@ Bytes that a job still holds are not decoded into a second object, even after th
 **What stays.** The two seconds are a bound by argument, not by construction: a site would have to drop and rebuild a table between two such jobs.
 A reply's bytes on the link are not charged while they are decoded. The leader still holds sites times tables, and the cache still keeps each site's part (U7).
 To add replies as they arrive needs pivots that are agreed first, since the merge now takes the heaviest site's. That was not tried.
+
+**Result.** In the same experiment, once, on three cores: all 80 jobs of the second run completed at their first attempt, with 360 MB counted, 793 MB alive in a heap of 1,120, and 68 suspensions.

@@ -14,4 +14,4 @@ Two more cases had the same cause: a table of 1,200 columns of 2,000 was rounded
 The wrong guess was that a pass's memory follows the cells of the result. It follows the dataset's whole width times the narrow side, and doubles for each side that is shifted.
 
 **What stays.** `explain` said 0.8 s for that PCA, which took 48 s on three cores, 31 of them at the coordinator. The cost of an eigendecomposition is not in the estimate.
-A join with over 1,559 of one site's columns is still accepted and then refused. So is a product of under 1.3 million cells that does not fit because its dataset is much wider.
+By reading, and not tried: a join with over 1,559 of one site's columns is still accepted and then refused. So is a product of under 1.3 million cells that does not fit because its dataset is much wider.
