@@ -1034,3 +1034,5 @@ One entry for each bug, under its id.
 - [6802](6802-a-slow-sites-jobs-give-way.md) A slow site's jobs give way
 - [6803](6803-the-planner-knows-the-widest-table.md) The planner knows the widest table
 - [6000](6000-a-harder-yardstick.md) A harder yardstick, and each job's own caps
+- [6600](6600-attacking-declared-outcomes.md) Declared outcomes, attacked before they were built
+- [6601](6601-leaving-out-lenders-that-cannot-answer.md) Leaving out the lenders that cannot answer
