@@ -1,6 +1,7 @@
 """What lawful jobs tell of one person of a linked dataset, and the partner's ordinary months. The tests share one cluster, and run in order."""
 
-from contextlib import suppress
+import json
+from contextlib import contextmanager
 
 import larkspur
 import numpy as np
@@ -34,6 +35,7 @@ def _loans() -> dict[str, pd.DataFrame]:
     loans["rating"] = np.where(FOUND | (loans.index == RATED_MISS), random.normal(size=len(loans)), np.nan)
     loans["term"] = random.choice(["long", "short"], len(loans), p=[0.2, 0.8])
     loans["bad"] = (random.logistic(size=len(loans)) < PEOPLE.s0 / 2 - 1).astype(int)
+    loans["stated"] = np.where(~FOUND | (loans.index == FLAGGED), random.normal(size=len(loans)), np.nan)
     loans.loc[FLAGGED, "thin"] = 1
     loans.loc[IN_SEGMENT, "channel"] = "new"
     return {"north": loans[:4000], "south": loans[4000:]}
@@ -46,8 +48,23 @@ JOINED = left_join(LOANS, BUREAU)
 PHONES = JOINED[["key"]].assign(calls=JOINED.s0 + np.random.default_rng(6).normal(size=len(JOINED)))
 
 
-def _squares(column: pd.Series) -> float:
-    return ((column - column.mean()) ** 2).sum()
+@contextmanager
+def _terms_of(cluster, lender: str, **changes):
+    file = cluster.folder / "nodes" / lender / "policy.json"
+    before = json.loads(file.read_text())
+    write_policy(file, **before | changes)
+    try:
+        yield
+    finally:
+        write_policy(file, **before)
+
+
+def _denial(client) -> str:
+    try:
+        client.means("bureau", "s0")
+    except errors.PolicyDenied as refusal:
+        return refusal.message
+    return ""
 
 
 def _has_souths_loans(client) -> bool:
@@ -112,12 +129,20 @@ def test_a_rare_flag_may_have_few_misses(client):
     assert_allclose(model.coef_, Ridge().fit(columns, JOINED.margin).coef_, rtol=1e-9)
 
 
-@known_issue("J1: a cell counts the filled rows of a dataset that is not linked", symptom="her value follows")
 def test_a_flag_of_a_partners_gaps_does_not_give_its_one_value(client):
-    with suppress(errors.TooFewRows):
-        components = larkspur.PCA(2, client=client).fit("loans", columns=["thin", "phones.calls"])
-        distance = (2 * components.explained_variance_ratio_[0] - 1) * np.sqrt(_squares(PHONES.calls) * _squares(JOINED.thin))
-        assert distance != pytest.approx(abs(PHONES.calls[FLAGGED] - PHONES.calls.mean())), "her value follows"
+    with pytest.raises(errors.TooFewRows):
+        larkspur.PCA(2, client=client).fit("loans", columns=["thin", "phones.calls"])
+
+
+def test_nor_does_a_column_that_has_values_in_those_gaps_and_in_one_row_more(client):
+    with pytest.raises(errors.TooFewRows):
+        larkspur.PCA(2, client=client).fit("loans", columns=["stated", "phones.calls"])
+
+
+def test_a_column_with_gaps_that_is_not_linked_meets_a_rare_flag(client):
+    model = larkspur.Ridge(client=client).fit("loans", "margin", ["owner", "phones.calls"])
+    columns = JOINED[["owner"]].assign(calls=PHONES.calls.fillna(PHONES.calls.mean()))
+    assert_allclose(model.coef_, Ridge().fit(columns, JOINED.margin).coef_, rtol=1e-9)
 
 
 def test_a_label_of_misses_does_not_give_its_one_hits_value(client):
@@ -126,11 +151,35 @@ def test_a_label_of_misses_does_not_give_its_one_hits_value(client):
         model.fit("loans", "thin", ["amount", "bureau.s0"])
 
 
-@known_issue("J2: a lender's least_lenders does not bind its range", symptom="one lender's mean was released")
 def test_no_job_has_one_lenders_range_alone(client):
-    with suppress(errors.PolicyDenied):
-        mean = client.only("north", "credit").means("bureau", "s0").s0.item()
-        assert mean != pytest.approx(JOINED.s0[:4000].mean()), "one lender's mean was released"
+    with pytest.raises(errors.PolicyDenied, match="pooled with those of more lenders"):
+        client.only("north", "credit").means("bureau", "s0")
+
+
+def test_a_lenders_least_lenders_and_datasets_bind_its_range(cluster, client):
+    with _terms_of(cluster, "north", least_lenders=1):
+        eventually(lambda: not _denial(client.without("south")), 60, "the new terms")
+        assert client.without("south").count("bureau") == len(LOANS["north"])
+        assert "more lenders" in _denial(client.without("north"))
+    with _terms_of(cluster, "north", least_lenders=3):
+        eventually(lambda: "more lenders" in _denial(client), 60, "the new terms")
+    with _terms_of(cluster, "north", datasets=[]):
+        eventually(lambda: "its own dataset" in _denial(client), 60, "the new terms")
+    eventually(lambda: not _denial(client), 60, "the old terms")
+
+
+def test_a_lenders_analysts_bind_its_range_while_it_is_down_and_the_partner_restarts(cluster, client):
+    other = larkspur.connect(cluster.folder, analyst="analyst-002")
+    with _terms_of(cluster, "north", analysts=["analyst-002"]):
+        eventually(lambda: "this analyst" in _denial(client), 60, "the new terms")
+        cluster.kill("north")
+        cluster.kill("credit")
+        cluster.command("start", "credit")
+
+        assert "this analyst" in _denial(client)
+        assert not _denial(other)
+    cluster.command("start", "north")
+    eventually(lambda: not _denial(client), 60, "the old terms")
 
 
 @known_issue("J3: a joined logit cannot be certified on a cohort of hundreds", symptom="nearly all the variation")

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.LinkTerms;
@@ -19,6 +20,7 @@ import org.larkspur.protocol.LinkWire;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.gateway.MaskedExchange;
+import org.larkspur.site.policy.LenderCount;
 import org.larkspur.site.policy.Sharing;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Linking;
@@ -119,7 +121,8 @@ final class LinkCalls implements AutoCloseable {
                     PeerWire.OptIn.newBuilder()
                             .setLink(LinkWire.Offer.newBuilder()
                                     .setVersion(terms.version.name())
-                                    .setIsPrivate(sharing == Sharing.PRIVATE))
+                                    .setIsPrivate(sharing == Sharing.PRIVATE)
+                                    .setTerms(termsOfRanges(terms.policy)))
                             .build());
             LinkWire.Wants wants = session.hear(LinkWire.Wants.getDefaultInstance());
             try (Pin pin = site.store().pin(terms.version).orElseThrow(() -> new IOException("the version is gone"))) {
@@ -137,6 +140,15 @@ final class LinkCalls implements AutoCloseable {
             session.tell("nothing to link", LinkWire.Choice.getDefaultInstance());
             awaitChange(session);
         }
+    }
+
+    private static LinkWire.Terms termsOfRanges(SitePolicy policy) {
+        return LinkWire.Terms.newBuilder()
+                .addAllAnalysts(new TreeSet<>(policy.analysts()))
+                .addAllDatasets(new TreeSet<>(policy.datasets()))
+                .setLeastLenders(policy.leastLenders())
+                .setMayBeSingledOut(new LenderCount(1, 1).satisfies(policy))
+                .build();
     }
 
     private static void awaitChange(LinkSession session) {

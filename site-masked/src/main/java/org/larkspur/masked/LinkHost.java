@@ -81,6 +81,9 @@ final class LinkHost implements AutoCloseable {
         Thread.ofPlatform().name("link-host").daemon().start(() -> {
             synchronized (lender) {
                 try (session) {
+                    if (line.equals(lender.latest) && !policy.follows().isEmpty()) {
+                        linking.terms().adopt(line.peer(), offer.getTerms());
+                    }
                     DataVersion version = new DataVersion(offer.getVersion()).whole();
                     boolean isAsBefore = lender.judgedUnder.equals(Optional.of(policy));
                     linking.forget(failure -> failure.peer().equals(line.peer())

@@ -175,7 +175,7 @@ final class Meeting {
                         PartRule.partOfEachRow(assignment.side().cohort(), policy, snapshot),
                         assignment.calls() ? base().history().batches() : List.of(),
                         newInLinkedRange(),
-                        present(policy))
+                        present())
                 : RowParts.ONE;
     }
 
@@ -192,12 +192,10 @@ final class Meeting {
                 : row -> rewrites.stream().anyMatch(history -> history.hidesChanges(row));
     }
 
-    /** A lender's flags, segments and gaps may well mark the borrowers whom its partner lacks, with a few exceptions. */
-    private List<RowExpr> present(SitePolicy policy) {
-        boolean shares = policy.sharingWith(assignment.peer()).isPresent();
+    /** One site's flags, segments and gaps may well mark the other's gaps, with a few exceptions. */
+    private List<RowExpr> present() {
         return ColumnsRead.by(assignment.side().roots()).entrySet().stream()
-                .filter(read -> (shares || snapshot.isLinked(read.getKey()))
-                        && !read.getValue().isEmpty())
+                .filter(read -> !read.getValue().isEmpty())
                 .sorted(Map.Entry.comparingByKey())
                 .map(read -> RowExpr.source(
                                 read.getKey(),

@@ -118,6 +118,14 @@ public enum Refusal implements Answer {
             ErrorCode.KEY_MISMATCH,
             "the partner's dataset and a lender's are not yet linked at their latest versions",
             "The two sites link by themselves once both are up. Try again shortly, or leave the lender out of the job."),
+    RANGE_NOT_ADMITTED(
+            ErrorCode.POLICY_DENIED,
+            "a lender whose borrowers are in this linked dataset does not admit this analyst, or its own dataset",
+            "Ask that lender's owner for access, or leave the lender out of the job."),
+    FEW_RANGES(
+            ErrorCode.POLICY_DENIED,
+            "a lender's policy wants its borrowers in this linked dataset pooled with those of more lenders",
+            "Name more lenders in the job's \"sites\", or ask the lenders' owners about \"least_lenders\"."),
     LINK_REFUSED(
             ErrorCode.KEY_MISMATCH,
             "the partner's dataset cannot be linked with this lender's latest rows",

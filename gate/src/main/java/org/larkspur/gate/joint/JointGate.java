@@ -210,7 +210,8 @@ public final class JointGate {
     /** Whether a sum over the rows in both sets follows from the product and others that may leave. */
     private static boolean divides(Outline.RowSet one, Outline.RowSet other) {
         return (isFiltered(one) && (isFiltered(other) || has(other, Outline.Role.SUPPORT)))
-                || (has(one, Outline.Role.PRESENT) && (isFiltered(other) || has(other, Outline.Role.SUPPORT)))
+                || (has(one, Outline.Role.PRESENT)
+                        && (isFiltered(other) || has(other, Outline.Role.SUPPORT) || has(other, Outline.Role.PRESENT)))
                 || (has(one, Outline.Role.OTHER_CODES) && has(other, Outline.Role.COHORT));
     }
 

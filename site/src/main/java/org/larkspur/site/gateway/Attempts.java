@@ -177,7 +177,8 @@ final class Attempts {
         Snapshot snapshot = pin.get().snapshot();
         Optional<Refusal> objection = objectionTo(analyst, script, datasets, snapshot)
                 .or(() -> Optional.of(Refusal.LINK_PENDING)
-                        .filter(_ -> resumed.isEmpty() && snapshot.links().lacksRangeFor(included, datasets)));
+                        .filter(_ -> resumed.isEmpty() && snapshot.links().lacksRangeFor(included, datasets)))
+                .or(() -> store.linking().terms().objectionTo(analyst, snapshot, datasets));
         if (objection.isPresent()) {
             pin.get().close();
             return new Refused<>(objection.get());
@@ -260,6 +261,7 @@ final class Attempts {
         }
         Permit permit = new Permit(
                 policy,
+                store.linking().terms(),
                 lease.analyst(),
                 lease.script(),
                 lease.snapshot(),

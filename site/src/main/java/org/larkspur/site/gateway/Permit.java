@@ -13,6 +13,7 @@ import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.Probe;
 import org.larkspur.site.policy.Screen;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.store.LendersTerms;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -26,6 +27,7 @@ import org.larkspur.site.store.Table;
  */
 record Permit(
         PolicyFile policy,
+        LendersTerms lenders,
         AnalystId analyst,
         JobScript script,
         Snapshot snapshot,
@@ -49,7 +51,7 @@ record Permit(
                 return objection;
             }
         }
-        return screenUnder(policy.approvals()).objection();
+        return screenUnder(policy.approvals()).objection().or(() -> lenders.objectionTo(analyst, snapshot, datasets));
     }
 
     /** Those that this step must carry. */

@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
@@ -83,6 +84,13 @@ public final class LinkedViews {
     /** Whether a job of these sites would lack the range of one of them. */
     public boolean lacksRangeFor(Set<SiteId> included, Set<DatasetName> datasets) {
         return stale.stream().anyMatch(link -> included.contains(link.lender()) && datasets.contains(link.dataset()));
+    }
+
+    /** How many have a range of it, whether or not a job includes them. */
+    long lendersOf(DatasetName dataset) {
+        return Stream.concat(ranges.stream().map(Range::link), stale.stream())
+                .filter(link -> link.dataset().equals(dataset))
+                .count();
     }
 
     Snapshot whole() {

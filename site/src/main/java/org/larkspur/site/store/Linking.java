@@ -45,6 +45,7 @@ public final class Linking {
     private final Runnable announce;
     private final LinkFolder folder;
     private final LinkedRange ranges;
+    private final LendersTerms terms;
     private final Set<LinkTerms.Failure> failures = ConcurrentHashMap.newKeySet();
 
     Linking(Publisher publisher, TableImporter importer, Versions versions, Publish publish, Runnable announce) {
@@ -56,6 +57,11 @@ public final class Linking {
         this.announce = announce;
         this.folder = new LinkFolder(settings, directory);
         this.ranges = new LinkedRange(settings, directory, importer, folder);
+        this.terms = new LendersTerms(settings.archiveFolder().resolve("lenders-terms"));
+    }
+
+    public LendersTerms terms() {
+        return terms;
     }
 
     public LinkFolder folder() {

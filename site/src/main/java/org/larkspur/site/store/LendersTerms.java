@@ -1,0 +1,100 @@
+package org.larkspur.site.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.larkspur.algebra.Checksum;
+import org.larkspur.algebra.catalog.RowAlignment;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.LinkWire;
+import org.larkspur.protocol.disk.Durable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What each lender's policy asks of a job on its range, as the lender last told this partner. A job on a linked dataset need not reach
+ * the lender, so the partner applies them. A range whose terms are lost is in no job until its lender has called again.
+ */
+public final class LendersTerms {
+    private static final Logger LOG = LoggerFactory.getLogger(LendersTerms.class);
+
+    /** It has a file for each lender: a checksum, and then the terms. */
+    private final Path folder;
+
+    private final Map<SiteId, Optional<LinkWire.Terms>> known = new ConcurrentHashMap<>();
+
+    LendersTerms(Path folder) {
+        this.folder = folder;
+    }
+
+    /** They bind at once, even if they cannot be stored. */
+    public synchronized void adopt(SiteId lender, LinkWire.Terms terms) throws IOException {
+        known.put(lender, Optional.of(terms));
+        if (!stored(lender).equals(Optional.of(terms))) {
+            Durable.write(Durable.createFolder(folder).resolve(lender.name()), encode(terms));
+        }
+    }
+
+    /** Why some lender keeps its range of one of the datasets from this job, if one does. */
+    public Optional<Refusal> objectionTo(AnalystId analyst, Snapshot snapshot, Set<DatasetName> datasets) {
+        for (DatasetName dataset : datasets.stream().filter(snapshot::isLinked).toList()) {
+            List<RowAlignment.Linked> ranges =
+                    snapshot.tables().get(dataset).holding().links();
+            boolean isSingledOut = ranges.size() == 1 && snapshot.links().lendersOf(dataset) > 1;
+            for (RowAlignment.Linked range : ranges) {
+                LinkWire.Terms terms =
+                        known.computeIfAbsent(range.caller(), this::stored).orElse(null);
+                if (terms == null) {
+                    return Optional.of(Refusal.LINK_PENDING);
+                } else if (!names(terms.getAnalystsList(), analyst.name())
+                        || !names(terms.getDatasetsList(), range.follows().name())) {
+                    return Optional.of(Refusal.RANGE_NOT_ADMITTED);
+                } else if (ranges.size() < terms.getLeastLenders() || (isSingledOut && !terms.getMayBeSingledOut())) {
+                    return Optional.of(Refusal.FEW_RANGES);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static boolean names(List<String> admitted, String name) {
+        return admitted.contains("*") || admitted.contains(name);
+    }
+
+    private Optional<LinkWire.Terms> stored(SiteId lender) {
+        Path file = folder.resolve(lender.name());
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        try {
+            byte[] bytes = Files.readAllBytes(file);
+            int first = Math.min(Long.BYTES, bytes.length);
+            LinkWire.Terms terms = LinkWire.Terms.parseFrom(Arrays.copyOfRange(bytes, first, bytes.length));
+            if (!Arrays.equals(encode(terms), bytes)) {
+                throw new IOException("it fails its checksum");
+            }
+            return Optional.of(terms);
+        } catch (IOException e) {
+            LOG.warn("{} is of no use until {} has called: {}", file, lender, e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private static byte[] encode(LinkWire.Terms terms) {
+        byte[] bytes = terms.toByteArray();
+        return ByteBuffer.allocate(Long.BYTES + bytes.length)
+                .putLong(Checksum.of(bytes))
+                .put(bytes)
+                .array();
+    }
+}
