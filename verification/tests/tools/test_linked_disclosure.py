@@ -208,6 +208,8 @@ def test_a_column_with_gaps_of_its_own_outlasts_a_partners_append(cluster, clien
 
 
 def test_a_lender_that_withdraws_its_dataset_too_is_in_no_job(cluster, client):
+    write_policy(cluster.folder / "nodes" / "north" / "policy.json", least_lenders=1)
+    eventually(lambda: not _denial(client.without("south")), 60, "the new terms")
     write_policy(cluster.folder / "nodes" / "south" / "policy.json", shares_borrowers_with={}, datasets=[])
     eventually(lambda: not _has_souths_loans(client), 60, "the withdrawal")
 

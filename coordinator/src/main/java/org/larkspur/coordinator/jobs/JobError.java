@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.jobs;
 
+import java.util.Set;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.RefusalDetail;
@@ -28,11 +29,15 @@ public record JobError(String code, String message, Integer line, String hint, R
                 e.refusal().orElse(null));
     }
 
+    /** Leaving out the site that refused would not help. It may be the partner whose columns the job is for. */
+    private static final Set<String> NOT_ABOUT_ITS_SITE =
+            Set.of(Refusal.FEW_LENDERS.name(), Refusal.FEW_RANGES.name(), Refusal.RANGE_NOT_ADMITTED.name());
+
     /** These refusals are about one site's rows or terms, and the others may have no objection. */
     private static String hintOf(LarkspurException e) {
         return e.refusal()
                 .filter(_ -> e.code() == ErrorCode.TOO_FEW_ROWS || e.code() == ErrorCode.POLICY_DENIED)
-                .filter(refusal -> !refusal.rule().equals(Refusal.FEW_LENDERS.name()))
+                .filter(refusal -> !NOT_ABOUT_ITS_SITE.contains(refusal.rule()))
                 .map(refusal -> e.hint() + " " + Submission.howToLeaveOut(refusal.site()))
                 .orElse(e.hint());
     }
