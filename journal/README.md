@@ -1029,3 +1029,5 @@ One entry for each bug, under its id.
 - [6100](6100-stored-amounts-keep-their-first-currency.md) Stored amounts keep their first currency
 - [6200](6200-a-job-says-whom-it-leaves-out.md) A job says whom it leaves out
 - [6300](6300-K19-a-remainder-must-be-rounding-and-say-nothing.md) K19: a remainder must be rounding, and say nothing of the label
+- [6700](6700-J1-J2-a-lenders-terms-and-filled-cells.md) A lender's terms bind its range, and filled cells hide nobody
+- [6701](6701-validating-a-joined-score.md) Validating a joined score by waves, and not by a histogram

@@ -25,6 +25,7 @@ class Validation:
 
     `log_loss` and `brier` are exact, and NaN unless the score is a probability. The tables are exact too, but are
     blurred by a few rows where a site admits only approved scripts.
+    A logit on both sides' columns has estimated tables, and NaN for `log_loss` and `brier`.
     `auc_std_error` is DeLong's, and says how far the AUC of another sample of borrowers may be from this one.
     """
 
@@ -118,6 +119,9 @@ def judged(result: Result, part: int, label: str, bins: Bins = 10) -> Any:
             )
         auc, ks = auc.narrowed(_ranking.auc(fine), slack), ks.narrowed(_ranking.ks(fine), slack)
         calibration, roc = _calibration(fine, bins, kind), _roc(fine, kind)
+    elif f"estimated bins {part}" in result:
+        fine = Bands(*unpacked(result[f"estimated bins {part}"]).T)
+        calibration, roc = _calibration(fine, bins, int), _roc(fine, int)
     losses = result.get(f"losses {part}")
     loss, brier = [math.nan] * 2 if losses is None else unpacked(losses)[0].tolist()
     return Validation(

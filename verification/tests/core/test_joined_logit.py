@@ -2,7 +2,7 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 
 import larkspur
 import numpy as np
@@ -47,6 +47,12 @@ def joined(tmp_path_factory):
 def masked(cluster, job=None) -> list[dict]:
     lines = [line for node in cluster.sites + cluster.dealers for line in cluster.boundary_log(node)]
     return [line for line in lines if line["kind"] == "masked" and job in (None, line["job"])]
+
+
+def shares_outranked(p, y, of):
+    """For each row of one class, of the other class's rows. A tie counts half."""
+    others = np.sort(p[y != of])
+    return sum(np.searchsorted(others, p[y == of], side) for side in ("left", "right")) / (2 * len(others))
 
 
 def explain(cluster, script, args):
@@ -125,6 +131,48 @@ def test_the_library_fits_both_sides_columns_in_one_search(joined):
 
     assert_allclose(np.append(model.coef_, model.intercept_), references.newton(W, Y, 0)[0].ravel(), rtol=1e-9)
     assert len([line for line in joined.boundary_log("north") if line["what"] == "floor"]) - before == model.n_iter_
+
+
+@pytest.mark.parametrize("blur", [0, 11])
+def test_a_joined_model_is_validated_as_its_pooled_scores_would_be(joined, blur):
+    model = larkspur.LogisticRegression(penalty=None, client=larkspur.connect(joined.folder))
+    with admitting_only(joined, ["library"]) if blur else nullcontext():
+        found = model.fit("loans", "defaults", ["c1", "c2", "c3", "bureau.c1", "bureau.c2"]).validate("loans", "defaults")
+
+    p, y = references.sigmoid(W @ references.newton(W, Y, 0)[0]).ravel(), Y.ravel()
+    ranks = [shares_outranked(p, y, of) for of in (0, 1)]
+    auc, ks = ranks[1].mean(), abs(np.cumsum((y / y.sum() - (1 - y) / (1 - y).sum())[np.argsort(p)])).max()
+    assert (found.rows, found.events) == (ROWS, y.sum())
+    assert found.auc == pytest.approx(auc, abs=1e-4 + blur / 10 / y.sum()) and found.ks == pytest.approx(ks, abs=0.01)
+    assert found.auc_bounds[0] <= auc <= found.auc_bounds[1] and found.ks_bounds[0] <= ks <= found.ks_bounds[1]
+    assert found.auc_std_error == pytest.approx(np.sqrt(sum(r.var() / len(r) for r in ranks)), rel=0.03)
+    table = found.calibration
+    bands = np.digitize(p, table["upper"][:-1], right=True)
+    assert len(table) >= 9 and table["count"].sum() == ROWS
+    assert_allclose(table["count"], np.bincount(bands), atol=30 + blur)
+    assert_allclose(table["events"], np.bincount(bands, y), atol=15 + blur)
+    assert_allclose(table["predicted"], np.bincount(bands, p) / np.bincount(bands), rtol=0.02)
+
+
+def test_no_band_of_a_joined_score_cuts_through_its_ties(joined):
+    model = larkspur.LogisticRegression(penalty=None, client=larkspur.connect(joined.folder))
+    found = model.fit("loans", "defaults", ["c3", "bureau.c2"]).validate("loans", "defaults")
+
+    flags = W[:, [2, 4, 5]]
+    p = references.sigmoid(flags @ references.newton(flags, Y, 0)[0]).ravel()
+    assert found.auc == pytest.approx(shares_outranked(p, Y.ravel(), 1).mean(), abs=1e-3)
+    counts = np.bincount(np.digitize(p, found.calibration["upper"][:-1], right=True))
+    assert len(counts) > 1
+    assert_allclose(found.calibration["count"], counts, atol=0.006 * ROWS)
+
+
+@pytest.mark.parametrize("parts", ["A[, 1] / 2, A[, 4] - 1", "A[, 4] - 1, A[, 1] / 2"])
+def test_the_waves_of_a_joined_score_are_the_pooled_ones(joined, parts):
+    outcome = joined.run(READ + f'write(joinedWaves({parts}, y, 16), "waves")', {})
+
+    positions = references.sigmoid(X[:, :1] / 2 + Z[:, :1] - 1) * 7 / 8
+    angles = 2 * np.pi * positions * np.arange(1, 17)
+    expect.matches(outcome, waves=np.hstack([1 - Y, Y]).T @ np.hstack([np.cos(angles), np.sin(angles), positions]))
 
 
 def test_an_approved_script_runs_and_no_other(joined, tmp_path):

@@ -22,8 +22,10 @@ import org.larkspur.site.policy.SitePolicy;
  * What a site asks of this dealer: its part in a stream, or else the supplies for the pass with that ticket.
  *
  * @param cols the caller's
+ * @param harmonics 0 unless the pass gives waves
  */
-record DealerCall(Purpose purpose, Key key, boolean byLender, int cols, OptionalInt ticket, Optional<Reach> reach)
+record DealerCall(
+        Purpose purpose, Key key, boolean byLender, int cols, OptionalInt ticket, Optional<Reach> reach, int harmonics)
         implements Consent {
     /** Two calls belong to one stream only if they agree on all this, so each site has named the other. */
     record Key(String name, SiteId lender, SiteId partner, MaskedProductShape shape) {
@@ -59,7 +61,8 @@ record DealerCall(Purpose purpose, Key key, boolean byLender, int cols, Optional
                 byLender,
                 (byLender ? shape.callerCols() : shape.hostCols()) - 1,
                 pass ? OptionalInt.of(optIn.getJoined().getTicket()) : OptionalInt.empty(),
-                pass ? Optional.of(new Reach(call.getReach())) : Optional.empty());
+                pass ? Optional.of(new Reach(call.getReach())) : Optional.empty(),
+                JoinedPass.harmonicsOf(optIn.getJoined()));
     }
 
     /** The heap that grows with the reach or the columns: for supplies that wait to be sent, or for copies of the term. */

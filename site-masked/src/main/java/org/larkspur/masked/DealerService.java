@@ -8,10 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.larkspur.algebra.Lru;
 import org.larkspur.gate.Declined;
-import org.larkspur.kernels.ring.Reach;
 import org.larkspur.kernels.ring.RingMatrix;
-import org.larkspur.kernels.ring.SharedSigmoid;
-import org.larkspur.kernels.ring.SigmoidSupplies;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.masked.CpuThrottle;
@@ -133,16 +130,9 @@ final class DealerService implements AutoCloseable {
                 .filter(known -> known.counter.spend(ticket))
                 .orElseThrow(() -> new IOException("that ticket is unknown here, or spent"));
         lender.tell(Release.PEERS_OPT_IN, PeerWire.Acceptance.getDefaultInstance());
-        TicketMasks.Pass lenders = await(stream.lender).pass(ticket);
-        TicketMasks.Pass partners = await(stream.partner).pass(ticket);
-        Reach reach = call.reach().orElseThrow();
-        byte[][] supplies = new byte[1][];
-        for (long first = 0; first < call.key().rows(); first += TicketMasks.PASS_ROWS) {
-            int rows = TicketMasks.passRows(call.key().rows(), first);
-            throttle.work(() -> supplies[0] = SigmoidSupplies.complete(
-                    partners.supplies(rows, reach), lenders.sigmoid(rows), partners.sigmoid(rows), reach));
-            outbox.post("supplies", rows * (SharedSigmoid.POINTS + 3L), supplies[0]);
-        }
+        new PassSupplier(
+                        await(stream.lender).pass(ticket), await(stream.partner).pass(ticket), outbox, throttle)
+                .supply(call.key().rows(), call.reach().orElseThrow(), call.harmonics());
     }
 
     private synchronized Optional<Stream> find(DealerCall.Key key) {

@@ -2,6 +2,8 @@ package org.larkspur.masked;
 
 import java.io.IOException;
 import org.larkspur.kernels.ring.Reach;
+import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.kernels.ring.SharedWaves;
 import org.larkspur.kernels.ring.SigmoidSupplies;
 import org.larkspur.protocol.PeerWire;
 
@@ -11,6 +13,7 @@ final class DealtSupplies {
     private final Meeting meeting;
     private long rowsToCome;
 
+    /** @param rows counted once for their sigmoids, and again if they have waves */
     DealtSupplies(PeerSession dealer, Meeting meeting, long rows) throws IOException {
         dealer.hear(PeerWire.Acceptance.getDefaultInstance());
         this.dealer = dealer;
@@ -18,15 +21,25 @@ final class DealtSupplies {
         this.rowsToCome = rows;
     }
 
-    /** Hangs up after the last block, since the rest of the pass may take longer than the dealer would wait. */
     SigmoidSupplies next(int rows, Reach reach) throws IOException, InterruptedException {
-        byte[] bytes = new byte[SigmoidSupplies.bytes(rows, reach)];
-        dealer.hear(bytes, bytes.length);
+        return SigmoidSupplies.of(hear(rows, SigmoidSupplies.bytes(rows, reach)), rows, reach);
+    }
+
+    RingMatrix nextWaves(int rows, int harmonics) throws IOException, InterruptedException {
+        RingMatrix supplies = new RingMatrix(rows, SharedWaves.supplies(harmonics));
+        supplies.read(hear(rows, supplies.bytes()));
+        return supplies;
+    }
+
+    /** Hangs up after the last block, since the rest of the pass may take longer than the dealer would wait. */
+    private byte[] hear(int rows, int length) throws IOException, InterruptedException {
+        byte[] bytes = new byte[length];
+        dealer.hear(bytes, length);
         rowsToCome -= rows;
         if (rowsToCome == 0) {
             dealer.finish();
             meeting.dismissDealer();
         }
-        return SigmoidSupplies.of(bytes, rows, reach);
+        return bytes;
     }
 }

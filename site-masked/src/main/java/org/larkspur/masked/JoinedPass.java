@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.LogitGradient;
+import org.larkspur.algebra.fragment.ScoreWaves;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.joint.AdditiveShare;
@@ -15,16 +16,20 @@ import org.larkspur.gate.joint.JoinedGate;
 import org.larkspur.gate.joint.ScoreReader;
 import org.larkspur.kernels.ring.Reach;
 import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.masked.CpuThrottle;
 import org.larkspur.protocol.masked.MaskedProductShape;
+import org.larkspur.protocol.masked.TicketMasks;
 
 /**
- * One logistic gradient over this site's columns and its peer's, on a ticket of their {@link TicketStream}. The ticket is spent
- * before the first byte leaves, whatever comes of the pass.
+ * One logistic gradient over this site's columns and its peer's, or else the {@link ScoreWaves} of its score, on a ticket of their
+ * {@link TicketStream}. The ticket is spent before the first byte leaves, whatever comes of the pass.
  */
 final class JoinedPass implements Protocol {
     private final Assignment assignment;
     private final LogitGradient own;
     private final MaskedProductShape shape;
+    private final int harmonics;
 
     JoinedPass(Assignment assignment) {
         this.assignment = assignment;
@@ -32,6 +37,18 @@ final class JoinedPass implements Protocol {
                 .filter(gradient -> assignment.calls() || gradient.label().equals(RowExpr.constant(0)))
                 .orElseThrow(() -> new IllegalArgumentException("not one side of a joined sum"));
         this.shape = assignment.shapeWith(own.columns());
+        this.harmonics = harmonicsOf(assignment.deal().getJoined());
+    }
+
+    /**
+     * @return 0 for a gradient
+     * @throws IllegalArgumentException if no site computes so many
+     */
+    static int harmonicsOf(Wire.Joined step) {
+        if (step.getHarmonics() != 0 && !ScoreWaves.HARMONICS.contains(step.getHarmonics())) {
+            throw new IllegalArgumentException("no such number of harmonics");
+        }
+        return step.getHarmonics();
     }
 
     @Override
@@ -42,7 +59,7 @@ final class JoinedPass implements Protocol {
 
     @Override
     public long bufferBytes() {
-        return ResidualPipeline.mostBytes(shape.rows());
+        return SigmoidPipeline.mostBytes(shape.rows());
     }
 
     /** A site without the tickets still meets its peer, which would otherwise wait for the call. */
@@ -54,46 +71,84 @@ final class JoinedPass implements Protocol {
         Tickets tickets = spent.filter(held ->
                         held.name().equals(peer.stream()) && held.columns().serve(own, peer.rules()))
                 .orElseThrow(() -> new IOException("the two sites have no unspent ticket of one stream for it"));
-        return new JoinedGate(
-                        shape,
-                        peer.rules(),
-                        meeting::range,
-                        peer.session(),
-                        meeting.here().throttle())
-                .release(
-                        tickets.columns(),
-                        own,
-                        Meeting.verdictOf(gate),
-                        (scores, reach) -> pass(meeting, peer, tickets, scores, reach));
+        JoinedGate joined = new JoinedGate(
+                shape,
+                peer.rules(),
+                meeting::range,
+                peer.session(),
+                meeting.here().throttle());
+        Rows rows = new Rows(meeting, peer, tickets);
+        return harmonics == 0
+                ? joined.release(tickets.columns(), own, Meeting.verdictOf(gate), rows::gradient)
+                : joined.releaseWaves(tickets.columns(), own, harmonics, Meeting.verdictOf(gate), rows::waves);
     }
 
-    private RingMatrix pass(
-            Meeting meeting, Meeting.Peer peer, Tickets tickets, Supplier<ScoreReader> scores, Reach reach)
-            throws IOException, InterruptedException {
-        int ticket = assignment.deal().getJoined().getTicket();
-        Optional<DealtSupplies> dealer = assignment.calls()
-                ? Optional.of(new DealtSupplies(
-                        meeting.callDealer(shape, tickets.name(), reach.size()), meeting, shape.rows()))
-                : Optional.empty();
-        RingMatrix product;
-        try (ScoreReader scored = scores.get();
-                JoinedColumns.CellReader cells = tickets.columns().readCells(meeting::range)) {
-            product = new ResidualPipeline(
-                            peer.session(),
-                            dealer,
-                            tickets.masks().pass(ticket),
-                            reach,
-                            meeting.here().throttle())
-                    .run(shape.rows(), scored, cells::next, own.columns().cols());
-            if (!cells.checksums().equals(tickets.checksums())) {
-                throw new IOException("the cells are not those that were streamed");
+    /** The part of a try that comes once the gate has certified it. */
+    private final class Rows {
+        private final Meeting meeting;
+        private final Meeting.Peer peer;
+        private final Tickets tickets;
+        private final int ticket = assignment.deal().getJoined().getTicket();
+        private final TicketMasks.Pass masks;
+        private final CpuThrottle throttle;
+
+        Rows(Meeting meeting, Meeting.Peer peer, Tickets tickets) {
+            this.meeting = meeting;
+            this.peer = peer;
+            this.tickets = tickets;
+            this.masks = tickets.masks().pass(ticket);
+            this.throttle = meeting.here().throttle();
+        }
+
+        RingMatrix gradient(Supplier<ScoreReader> scores, Reach reach) throws IOException, InterruptedException {
+            Optional<DealtSupplies> dealer = callDealer(reach);
+            RingMatrix product;
+            try (JoinedColumns.CellReader cells = tickets.columns().readCells(meeting::range)) {
+                GradientEnding ending =
+                        new GradientEnding(masks, cells::next, own.columns().cols(), throttle);
+                run(dealer, scores, reach, ending);
+                if (!cells.checksums().equals(tickets.checksums())) {
+                    throw new IOException("the cells are not those that were streamed");
+                }
+                product = ending.product();
+            }
+            product.add(tickets.own().part(0, tickets.own().rows(), ticket));
+            RingMatrix peers = tickets.peers().part(0, tickets.peers().rows(), ticket);
+            return finished(assignment.calls() ? product.above(peers) : peers.above(product));
+        }
+
+        RingMatrix waves(Supplier<ScoreReader> scores, Reach reach, long leftOut)
+                throws IOException, InterruptedException {
+            Optional<DealtSupplies> dealer = callDealer(reach);
+            WavesEnding ending = new WavesEnding(masks, dealer, harmonics, throttle);
+            run(dealer, scores, reach, ending);
+            return finished(ending.share(leftOut));
+        }
+
+        private Optional<DealtSupplies> callDealer(Reach reach) throws IOException, InterruptedException {
+            return assignment.calls()
+                    ? Optional.of(new DealtSupplies(
+                            meeting.callDealer(shape, tickets.name(), reach.size()),
+                            meeting,
+                            shape.rows() * (harmonics == 0 ? 1 : 2)))
+                    : Optional.empty();
+        }
+
+        private void run(
+                Optional<DealtSupplies> dealer,
+                Supplier<ScoreReader> scores,
+                Reach reach,
+                SigmoidPipeline.Ending ending)
+                throws IOException, InterruptedException {
+            try (ScoreReader scored = scores.get()) {
+                new SigmoidPipeline(peer.session(), dealer, masks, reach, throttle, ending).run(shape.rows(), scored);
             }
         }
-        peer.session().finish();
-        product.add(tickets.own().part(0, tickets.own().rows(), ticket));
-        RingMatrix peers = tickets.peers().part(0, tickets.peers().rows(), ticket);
-        RingMatrix share = assignment.calls() ? product.above(peers) : peers.above(product);
-        peer.pad(share);
-        return share;
+
+        private RingMatrix finished(RingMatrix share) throws IOException, InterruptedException {
+            peer.session().finish();
+            peer.pad(share);
+            return share;
+        }
     }
 }

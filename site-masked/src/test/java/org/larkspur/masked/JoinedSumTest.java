@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -21,12 +22,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.LogitGradient;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.ScoreWaves;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
@@ -40,6 +44,7 @@ import org.larkspur.gate.joint.AdditiveShare;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.SharedSigmoid;
+import org.larkspur.kernels.ring.SharedWaves;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.identity.Authority;
 import org.larkspur.protocol.masked.FixedPoint;
@@ -57,16 +62,16 @@ class JoinedSumTest {
     private static final SiteId PARTNER = new SiteId("partner");
 
     /** Two blocks and a part of one. */
-    private static final int ROWS = 9000;
+    private int rows = 9000;
 
     private static final int FIRST_ROW = 700;
     private static final double[] USUAL = {0.4, -0.7, -2, 0.5, -0.01};
 
     /** A number, a flag, the label, and the row's position. */
-    private static final Matrix X = table(ROWS, 4, 1);
+    private Matrix x = table(rows, 4, 1);
 
     /** A number, a bureau's score, a flag, and a number of which one row is far out. */
-    private static final Matrix Z = table(FIRST_ROW + ROWS + 300, 4, 2);
+    private Matrix z = table(FIRST_ROW + rows + 300, 4, 2);
 
     private static final RowExpr LOANS = RowExpr.source(Party.DATA, 4);
 
@@ -97,9 +102,9 @@ class JoinedSumTest {
     @BeforeEach
     void start() throws IOException {
         addresses = Map.of(PARTNER, Tap.freeAddress(), Party.DEALER, Tap.freeAddress());
-        dealer = party("dealer", X);
-        partner = party("partner", Z);
-        lender = party("lender", X);
+        dealer = party("dealer", x);
+        partner = party("partner", z);
+        lender = party("lender", x);
     }
 
     @AfterEach
@@ -135,6 +140,61 @@ class JoinedSumTest {
         assertIsTheGradient(pass(0, USUAL), USUAL);
     }
 
+    /** With twelve blocks, the dealer's supplies for the waves come between those for later sigmoids. */
+    @ParameterizedTest
+    @CsvSource({"9000, 32", "46000, 16"})
+    void aPassMayGiveEachClassesWavesInTheCohort(int size, int harmonics) throws IOException {
+        resize(size);
+        cohort = cohort.and(List.of(LOANS.select(0).zip(BinaryOp.GREATER, RowExpr.constant(-0.3))));
+        assertThat(stream().refusals()).isEmpty();
+
+        Try done = waves(0, harmonics, USUAL);
+
+        assertThat(done.refusals()).isEmpty();
+        RowExpr theirs =
+                RowExpr.source(Party.DATA, 8).select(4, 5).times(partners(USUAL).coefficients());
+        RowExpr own = RowExpr.source(Party.DATA, 8).select(0, 1, 2);
+        RowExpr ours = RowExpr.concat(List.of(own.select(0, 1), RowExpr.ONE))
+                .times(lenders(USUAL).coefficients());
+        Matrix pooled =
+                Cellwise.tabulate(rows, 8, (row, col) -> col < 4 ? x.get(row, col) : z.get(FIRST_ROW + row, col - 4));
+        Fragment.Cross asked = new ScoreWaves(cohort, ours, theirs, own.select(2), harmonics).fragment();
+        Matrix classes = PlainEvaluator.rows(asked.left(), Map.of(Party.DATA, pooled));
+        Matrix terms = PlainEvaluator.rows(asked.right(), Map.of(Party.DATA, pooled));
+        RingMatrix found = sumOf(done, 2 * terms.cols());
+        for (int cell = 0; cell < found.rows(); cell++) {
+            int of = cell / terms.cols();
+            int col = cell % terms.cols();
+            double sum = IntStream.range(0, rows)
+                    .filter(row -> x.get(row, 0) > -0.3)
+                    .mapToDouble(row -> classes.get(row, of) * terms.get(row, col))
+                    .sum();
+            double scale = col == 2 * harmonics ? ScoreWaves.highestPosition(harmonics) : 1;
+            // The highest harmonic's cover has a deviation of 2^-26.5.
+            assertThat(scale * FixedPoint.decode(found.get(cell, 0), 0, SharedWaves.SUM_BITS))
+                    .isCloseTo(sum, within(0x1p-23));
+        }
+        for (Party party : List.of(lender, partner, dealer)) {
+            assertThat(Audit.of(party.logFolder(), Anchors.NONE).clean()).isTrue();
+        }
+        assertIsTheGradient(pass(1, USUAL), USUAL);
+    }
+
+    @Test
+    void wavesAreRefusedIfAFewRowsWouldStandOutBeforeAScoreIsMasked() throws IOException {
+        label = LOANS.select(3).zip(BinaryOp.LESS, RowExpr.constant(60));
+        partnersColumns = LOANS.select(0, 3);
+        assertThat(stream().refusals()).isEmpty();
+        long sent = maskedLines();
+
+        assertThat(waves(0, 32, 0.4, -0.7, 0, 0.5, 0).refusals()).contains(Refusal.FEW_ROWS_IN_CELL);
+        assertThat(waves(1, 16, 0.4, -0.7, -9, 0.5, 0).refusals()).contains(Refusal.UNCERTIFIED_SUM);
+        assertThat(waves(2, 16, 0.4, -0.7, 0, 40, 0).refusals()).contains(Refusal.UNCERTIFIED_SUM);
+
+        assertThat(maskedLines()).isEqualTo(sent);
+        assertThat(waves(3, 16, 0.4, -0.7, 0, 0.5, 0).refusals()).isEmpty();
+    }
+
     @Test
     void aFarRowOfThePartnersWidensTheReachUntilItIsRefused() {
         partnersColumns = LOANS.select(0, 3);
@@ -161,7 +221,7 @@ class JoinedSumTest {
                         .distinct())
                 .hasSize(12);
         List<BigInteger> flags =
-                passes.stream().map(done -> sumOf(done).get(1, 0)).toList();
+                passes.stream().map(done -> sumOf(done, 5).get(1, 0)).toList();
         assertThat(flags.stream().map(sum -> sum.intValue() & 0xFFFF).distinct())
                 .hasSizeGreaterThan(6);
         double[] intercepts =
@@ -306,6 +366,23 @@ class JoinedSumTest {
                 partners(coefficients).fragment());
     }
 
+    private Try waves(int ticket, int harmonics, double... coefficients) {
+        return ask(
+                Wire.Joined.newBuilder().setTicket(ticket).setHarmonics(harmonics),
+                lenders(coefficients).fragment(),
+                partners(coefficients).fragment());
+    }
+
+    private void resize(int size) throws IOException {
+        stop();
+        wanted.set(true);
+        root = Files.createDirectory(root.resolve("resized"));
+        rows = size;
+        x = table(rows, 4, 1);
+        z = table(FIRST_ROW + rows + 300, 4, 2);
+        start();
+    }
+
     private Try ask(Wire.Joined.Builder step, Fragment lenders, Fragment partners) {
         Stamp stamp = new Stamp(ATTEMPT, ++steps, 1);
         return new Try(
@@ -319,7 +396,7 @@ class JoinedSumTest {
                 .setPeer(calls ? "partner" : "lender")
                 .setCalls(calls)
                 .setFirstRow(calls ? 0 : FIRST_ROW)
-                .setRows(ROWS)
+                .setRows(rows)
                 .setPeerCols((calls ? partnersColumns : lendersColumns).cols() + 1)
                 .setThreshold(50)
                 .setJoined(step.setDealer(Party.DEALER.name()))
@@ -340,25 +417,25 @@ class JoinedSumTest {
 
     private void assertIsTheGradient(Try done, double[] coefficients) {
         assertThat(done.refusals()).isEmpty();
-        Matrix theirs = PlainEvaluator.rows(partnersColumns, Map.of(Party.DATA, Z));
+        Matrix theirs = PlainEvaluator.rows(partnersColumns, Map.of(Party.DATA, z));
         Matrix inside = PlainEvaluator.rows(
                 cohort.filters().stream()
                         .reduce(
                                 LOANS.select(0).zip(BinaryOp.LESS, RowExpr.constant(99)),
                                 (a, b) -> a.zip(BinaryOp.AND, b)),
-                Map.of(Party.DATA, X));
+                Map.of(Party.DATA, x));
         double[] found = decoded(done);
         for (int col = 0; col < found.length; col++) {
             double sum = 0;
             double peak = 0;
-            for (int row = 0; row < ROWS; row++) {
+            for (int row = 0; row < rows; row++) {
                 double[] cells = {
-                    X.get(row, 0), X.get(row, 1), 1, theirs.get(FIRST_ROW + row, 0), theirs.get(FIRST_ROW + row, 1)
+                    x.get(row, 0), x.get(row, 1), 1, theirs.get(FIRST_ROW + row, 0), theirs.get(FIRST_ROW + row, 1)
                 };
                 double score = IntStream.range(0, 5)
                         .mapToDouble(i -> cells[i] * coefficients[i])
                         .sum();
-                sum += inside.get(row, 0) * cells[col] * (1 / (1 + Math.exp(-score)) - X.get(row, 2));
+                sum += inside.get(row, 0) * cells[col] * (1 / (1 + Math.exp(-score)) - x.get(row, 2));
                 peak = Math.max(peak, Math.abs(cells[col]));
             }
             // The cover's deviation is at most 2^-33.5 of the peak.
@@ -366,10 +443,10 @@ class JoinedSumTest {
         }
     }
 
-    private static RingMatrix sumOf(Try done) {
-        RingMatrix sum = new RingMatrix(5, 1);
+    private static RingMatrix sumOf(Try done, int count) {
+        RingMatrix sum = new RingMatrix(count, 1);
         for (CompletableFuture<AdditiveShare> share : List.of(done.lenders, done.partners)) {
-            RingMatrix cells = new RingMatrix(5, 1);
+            RingMatrix cells = new RingMatrix(count, 1);
             cells.read(share.join().message().getCells().toByteArray());
             sum.add(cells);
         }
@@ -377,7 +454,7 @@ class JoinedSumTest {
     }
 
     private static double[] decoded(Try done) {
-        RingMatrix sum = sumOf(done);
+        RingMatrix sum = sumOf(done, 5);
         return IntStream.range(0, 5)
                 .mapToDouble(col -> FixedPoint.decode(
                         sum.get(col, 0),
@@ -400,15 +477,15 @@ class JoinedSumTest {
         switch (name) {
             case "lender" -> {
                 lender.close();
-                lender = party(name, X);
+                lender = party(name, x);
             }
             case "partner" -> {
                 partner.close();
-                partner = party(name, Z);
+                partner = party(name, z);
             }
             default -> {
                 dealer.close();
-                dealer = party(name, X);
+                dealer = party(name, x);
             }
         }
     }

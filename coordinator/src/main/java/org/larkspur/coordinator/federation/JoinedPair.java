@@ -9,12 +9,14 @@ import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.LogitGradient;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.ScoreWaves;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.masked.Dealer;
 import org.larkspur.coordinator.masked.Pairing;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.SharedSigmoid;
+import org.larkspur.kernels.ring.SharedWaves;
 import org.larkspur.planner.masked.JoinedSum;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.masked.FixedPoint;
@@ -58,7 +60,8 @@ final class JoinedPair implements AutoCloseable {
                 party -> party.equals(pairing.caller()) ? sum.lenders() : sum.partners();
         SiteId lender = pairing.caller().site();
         try {
-            Optional<PairSteps.Replies> settled = builds.settle(trips, pairing, author, steps -> tryOnce(steps, sides));
+            Optional<PairSteps.Replies> settled =
+                    builds.settle(trips, pairing, author, steps -> tryOnce(steps, sides, sum.harmonics()));
             if (settled.isEmpty()) {
                 return Map.entry(lender, Refusal.DEALER_OR_PEER_LOST);
             }
@@ -80,7 +83,7 @@ final class JoinedPair implements AutoCloseable {
         builds.close(trips);
     }
 
-    private PairSteps.Replies tryOnce(PairSteps steps, Function<Pairing.Party, LogitGradient> sides)
+    private PairSteps.Replies tryOnce(PairSteps steps, Function<Pairing.Party, LogitGradient> sides, int harmonics)
             throws InterruptedException {
         if (nextTicket >= TicketMasks.TICKETS) {
             PairSteps.Replies streamed = steps.ask(
@@ -91,7 +94,8 @@ final class JoinedPair implements AutoCloseable {
             }
             nextTicket = 0;
         }
-        return noted(steps.ask(party -> sides.apply(party).fragment(), this::spendTicket));
+        return noted(steps.ask(
+                party -> sides.apply(party).fragment(), (party, stamp) -> spendTicket(party, stamp, harmonics)));
     }
 
     private PairSteps.Replies noted(PairSteps.Replies replies) {
@@ -103,12 +107,12 @@ final class JoinedPair implements AutoCloseable {
     }
 
     /** A round trip that is repeated takes the next ticket, since one of the sites may have spent the last. */
-    private Wire.Deal spendTicket(Pairing.Party party, Wire.Stamp stamp) {
+    private Wire.Deal spendTicket(Pairing.Party party, Wire.Stamp stamp, int harmonics) {
         if (!stamp.equals(spentUnder)) {
             spentUnder = stamp;
             nextTicket++;
         }
-        return dealTo(party, joined().setTicket(nextTicket - 1));
+        return dealTo(party, joined().setTicket(nextTicket - 1).setHarmonics(harmonics));
     }
 
     private Wire.Joined.Builder joined() {
@@ -122,6 +126,9 @@ final class JoinedPair implements AutoCloseable {
 
     /** The dealer's term is in the two shares already. */
     private static Cells open(JoinedSum sum, Wire.Share lenders, Wire.Share partners) {
+        if (sum.harmonics() > 0) {
+            return openWaves(sum.harmonics(), lenders, partners);
+        }
         int own = sum.lenders().columns().cols();
         int theirs = sum.partners().columns().cols();
         RingMatrix total = cellsOf(lenders, own, theirs);
@@ -132,6 +139,18 @@ final class JoinedPair implements AutoCloseable {
             cells[col] = FixedPoint.decode(total.get(col, 0), exponent, SharedSigmoid.BITS);
         }
         return new Cells(Matrix.column(cells));
+    }
+
+    private static Cells openWaves(int harmonics, Wire.Share lenders, Wire.Share partners) {
+        int cols = SharedWaves.cellsOfAClass(harmonics);
+        RingMatrix total = cellsOf(lenders, 0, 2 * cols);
+        total.add(cellsOf(partners, 0, 2 * cols));
+        double[] cells = new double[2 * cols];
+        for (int cell = 0; cell < cells.length; cell++) {
+            double sum = FixedPoint.decode(total.get(cell, 0), 0, SharedWaves.SUM_BITS);
+            cells[cell] = cell % cols == cols - 1 ? sum * ScoreWaves.highestPosition(harmonics) : sum;
+        }
+        return new Cells(new Matrix(2, cols, cells));
     }
 
     private static RingMatrix cellsOf(Wire.Share share, int ownCols, int peersCols) {

@@ -38,7 +38,8 @@ final class JoinedSums implements AutoCloseable {
 
         /** The partner's part is in the lenders'. One refusal fails the sum, so it does not matter that others then say zero. */
         Answer of(SiteId site, JoinedSum sum, Fragment asked) {
-            return bySum.get(sum).getOrDefault(site, new Cells(Matrix.filled(asked.resultRows(), 1, 0)));
+            return bySum.get(sum)
+                    .getOrDefault(site, new Cells(Matrix.filled(asked.resultRows(), asked.resultCols(), 0)));
         }
     }
 

@@ -4,8 +4,10 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.SharedSigmoid;
+import org.larkspur.kernels.ring.SharedWaves;
 
 /**
  * Noise that each site adds in private to its share of a joined sum. A row's interpolation error follows its masks, so without it
@@ -30,6 +32,17 @@ final class Cover {
         return column.nonZero() == 0
                 ? 0
                 : Math.getExponent(column.unit()) + column.exponent() + SharedSigmoid.BITS - BELOW_THE_PEAK;
+    }
+
+    /** For each class's cells. The k-th harmonic errs by 2 pi k times as much as the sigmoid, so that is its peak. */
+    static List<Integer> bitsOfWaves(int harmonics) {
+        int cells = SharedWaves.cellsOfAClass(harmonics);
+        return IntStream.range(0, 2 * cells)
+                .mapToObj(cell -> Math.getExponent(2 * Math.PI * (cell % cells % harmonics + 1))
+                        + 1
+                        + SharedWaves.SUM_BITS
+                        - BELOW_THE_PEAK)
+                .toList();
     }
 
     static RingMatrix draw(List<Integer> bits) {

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.LogitGradient;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.ScoreWaves;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.Declined;
@@ -43,6 +44,13 @@ public final class JoinedGate {
     public interface Passing {
         /** This site's share of the lender's cells and then the partner's, as one column that is uniform by itself. */
         RingMatrix pass(Supplier<ScoreReader> scores, Reach reach) throws IOException, InterruptedException;
+    }
+
+    /** The same for {@link ScoreWaves}. */
+    public interface Waving {
+        /** @param leftOut this site's rows outside its cohort */
+        RingMatrix pass(Supplier<ScoreReader> scores, Reach reach, long leftOut)
+                throws IOException, InterruptedException;
     }
 
     private final MaskedProductShape shape;
@@ -108,15 +116,37 @@ public final class JoinedGate {
      */
     public AdditiveShare release(JoinedColumns table, LogitGradient own, Verdict verdict, Passing passing)
             throws IOException, InterruptedException {
-        requireCleared(verdict);
-        require(table.serve(own, rules));
-        double shift = agreeShift(table, own);
-        Supplier<ScoreReader> scores = () -> new ScoreReader(own, shift, range);
-        RingMatrix cells = passing.pass(scores, certify(survey(table, scores)));
+        Supplier<ScoreReader> scores = scoresOf(table, own, verdict);
+        RingMatrix cells = passing.pass(scores, certify(new ScoreSurvey(table, peer.calls()), scores));
         cells.add(Cover.draw(table.coverBits));
         Wire.Share.Builder share = Wire.Share.newBuilder().setCells(ByteString.copyFrom(cells.toBytes()));
         table.columns.forEach(column -> share.addExponents(column.exponent()));
         return new AdditiveShare(share.build(), cells.rows() + (long) table.columns.size(), minRows());
+    }
+
+    /** The same for the {@link ScoreWaves} of the gradient's score. They leave only if the site's own gradient could. */
+    public AdditiveShare releaseWaves(
+            JoinedColumns table, LogitGradient own, int harmonics, Verdict verdict, Waving waving)
+            throws IOException, InterruptedException {
+        Supplier<ScoreReader> scores = scoresOf(table, own, verdict);
+        WaveSurvey survey = new WaveSurvey(rules, peer.calls(), harmonics);
+        Reach reach = certify(survey, scores);
+        RingMatrix cells = waving.pass(scores, reach, survey.leftOut());
+        cells.add(Cover.draw(Cover.bitsOfWaves(harmonics)));
+        return new AdditiveShare(
+                Wire.Share.newBuilder()
+                        .setCells(ByteString.copyFrom(cells.toBytes()))
+                        .build(),
+                cells.rows(),
+                minRows());
+    }
+
+    private Supplier<ScoreReader> scoresOf(JoinedColumns table, LogitGradient own, Verdict verdict)
+            throws IOException, InterruptedException {
+        requireCleared(verdict);
+        require(table.serve(own, rules));
+        double shift = agreeShift(table, own);
+        return () -> new ScoreReader(own, shift, range);
     }
 
     private List<Integer> agreeCover(List<JoinedColumns.Column> columns) throws IOException, InterruptedException {
@@ -145,8 +175,7 @@ public final class JoinedGate {
         return peer.calls() ? heard : -centre;
     }
 
-    private ScoreSurvey survey(JoinedColumns table, Supplier<ScoreReader> scores) throws InterruptedException {
-        ScoreSurvey survey = new ScoreSurvey(table, peer.calls());
+    private void measure(PassSurvey survey, Supplier<ScoreReader> scores) throws InterruptedException {
         try (ScoreReader reader = scores.get()) {
             for (long first = 0; first < shape.rows(); first += shape.blockRowsFrom(first)) {
                 int rows = shape.blockRowsFrom(first);
@@ -160,10 +189,10 @@ public final class JoinedGate {
                 throw Declined.because(refusal);
             });
         }
-        return survey;
     }
 
-    private Reach certify(ScoreSurvey survey) throws IOException, InterruptedException {
+    private Reach certify(PassSurvey survey, Supplier<ScoreReader> scores) throws IOException, InterruptedException {
+        measure(survey, scores);
         Reach own = survey.reach();
         PeerWire.Floor theirs = peer.swap(
                 "floor",

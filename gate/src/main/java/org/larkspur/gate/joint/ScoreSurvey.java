@@ -8,8 +8,8 @@ import org.larkspur.gate.Rules;
 import org.larkspur.gate.Variety;
 import org.larkspur.kernels.ring.Reach;
 
-/** What one pass over a site's part of the score shows, from which a joined sum is certified before it exists. */
-final class ScoreSurvey {
+/** Certifies a gradient. Its floor is on the residuals. */
+final class ScoreSurvey implements PassSurvey {
     private final JoinedColumns table;
     private final boolean lends;
     private final CurveFloor curve = new CurveFloor();
@@ -29,7 +29,8 @@ final class ScoreSurvey {
         this.residuals = new Variety(table.rules.threshold());
     }
 
-    void measureNext(ScoreReader reader) {
+    @Override
+    public void measureNext(ScoreReader reader) {
         double score = reader.next();
         if (!reader.inCohort()) {
             return;
@@ -52,13 +53,8 @@ final class ScoreSurvey {
         }
     }
 
-    /**
-     * Only after the last row, or the time of a refusal would show where its row lies.
-     *
-     * @return the reach that this site needs
-     * @throws Declined if the site's own scores or labels are unfit
-     */
-    Reach reach() {
+    @Override
+    public Reach reach() {
         if (hasOtherLabels) {
             throw Declined.because(Refusal.LABEL_NOT_BINARY);
         } else if (table.rules.nearlyConstant(scores) || (lends && table.rules.nearlyConstant(residuals))) {
@@ -68,16 +64,19 @@ final class ScoreSurvey {
                 .orElseThrow(() -> Declined.because(Refusal.SCORE_OUT_OF_RANGE));
     }
 
-    boolean isEmpty() {
+    @Override
+    public boolean isEmpty() {
         return !hasRows;
     }
 
-    List<Long> shown(long all) {
+    @Override
+    public List<Long> shown(long all) {
         return curve.shown(table.rules, all);
     }
 
     /** Rule 4 for each of this site's columns, in whatever order the peer's rows lie. No residual exceeds 1. */
-    boolean certifies(MagnitudeBound peers, long all) {
+    @Override
+    public boolean certifies(MagnitudeBound peers, long all) {
         Rules rules = table.rules;
         for (int col = 0; col < terms.size(); col++) {
             JoinedColumns.Column column = table.columns.get(col);

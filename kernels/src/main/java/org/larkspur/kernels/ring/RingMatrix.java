@@ -85,6 +85,17 @@ public final class RingMatrix {
         return part;
     }
 
+    /** So many rows, from one on. */
+    public RingMatrix rowsFrom(int firstRow, int count) {
+        Objects.checkFromIndexSize(firstRow, count, rows);
+        RingMatrix part = new RingMatrix(count, cols);
+        for (int col = 0; col < cols; col++) {
+            System.arraycopy(low, col * rows + firstRow, part.low, col * count, count);
+            System.arraycopy(high, col * rows + firstRow, part.high, col * count, count);
+        }
+        return part;
+    }
+
     /** This column, and then another. */
     public RingMatrix above(RingMatrix other) {
         RingMatrix both = new RingMatrix(rows + other.rows, 1);
@@ -175,6 +186,16 @@ public final class RingMatrix {
             }
         }
         from.position(at);
+    }
+
+    void addMultiple(int at, long factor, RingMatrix other, int from) {
+        long cell = other.low[from];
+        add(
+                at,
+                factor * cell,
+                Math.unsignedMultiplyHigh(factor, cell)
+                        + factor * other.high[from]
+                        + (factor >> (Long.SIZE - 1)) * cell);
     }
 
     /** The carry is found without a branch, which on masked words would be a coin toss. */

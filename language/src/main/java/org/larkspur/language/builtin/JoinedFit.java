@@ -1,7 +1,9 @@
 package org.larkspur.language.builtin;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.ScoreWaves;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Errors;
@@ -10,12 +12,47 @@ import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Value;
 
-/** {@code joinedLogit}, by which the prelude's {@code fitLogit} asks for a whole {@link Fragment.LogitFit} as one aggregate. */
+/**
+ * {@code joinedLogit}, by which the prelude's {@code fitLogit} asks for a whole {@link Fragment.LogitFit} as one aggregate, and
+ * {@code joinedWaves}, which asks for the {@link ScoreWaves} that validate it.
+ */
 final class JoinedFit {
     private JoinedFit() {}
 
     static void defineIn(Library library) {
         library.define("joinedLogit", "X, y, ridge, start, curvature", JoinedFit::fit);
+        library.define("joinedWaves", "a, b, y, harmonics", JoinedFit::waves);
+    }
+
+    private static Value waves(Call call) {
+        Graph graph = call.graph();
+        List<Rows> columns = Stream.of("a", "b", "y")
+                .map(name -> RowLocations.rows(call, call.value(name)))
+                .toList();
+        long asked = call.size("harmonics");
+        int harmonics = ScoreWaves.HARMONICS.stream()
+                .filter(known -> known == asked && columns.stream().allMatch(column -> column.width() == 1))
+                .findFirst()
+                .orElseThrow(() -> Errors.script(
+                        "joinedWaves takes two parts of a score and a label, of one column each, and 16 or 32 harmonics",
+                        "Add up each side's columns first, as in rowSums(X * t(w))."));
+        columns.forEach(column -> columns.getFirst().set().requireSame(graph, column.set()));
+        List<Lazy<RowExpr>> values =
+                columns.stream().map(column -> column.columns().expr(graph)).toList();
+        return columns.getFirst()
+                .set()
+                .aggregate(
+                        graph,
+                        2,
+                        2 * harmonics + 1,
+                        cohort -> new ScoreWaves(
+                                        cohort,
+                                        values.get(0).get(),
+                                        values.get(1).get(),
+                                        values.get(2).get(),
+                                        harmonics)
+                                .fragment(),
+                        List.copyOf(values));
     }
 
     private static Value fit(Call call) {

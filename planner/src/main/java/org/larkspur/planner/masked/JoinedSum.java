@@ -12,6 +12,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.LogitGradient;
+import org.larkspur.algebra.fragment.ScoreWaves;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
@@ -22,20 +23,22 @@ import org.larkspur.planner.rewrite.SiteGroups;
  * The label and the filters are the lenders'.
  *
  * @param rows the product of the same two sets of columns, which says whose rows meet which. The lenders are its callers
+ * @param harmonics if not 0, it is the {@link ScoreWaves} of the gradient's score that are worked out
  */
-public record JoinedSum(MaskedProduct rows, LogitGradient lenders, LogitGradient partners) {
-    /** Empty unless the fragment is a {@link LogitGradient} of two sets of columns that lie so, or their fit. It asks for no opt-in. */
+public record JoinedSum(MaskedProduct rows, LogitGradient lenders, LogitGradient partners, int harmonics) {
+    /** Empty unless the fragment is a {@link LogitGradient} of two sets of columns that lie so, their fit or their waves. It asks for no opt-in. */
     public static Optional<JoinedSum> of(Fragment fragment, SiteGroups groups) {
+        Optional<ScoreWaves> waves = ScoreWaves.of(fragment);
         return (fragment instanceof Fragment.LogitFit fit
                         ? Optional.of(fit.gradientAt(fit.start()))
-                        : LogitGradient.of(fragment))
+                        : waves.map(ScoreWaves::gradient).or(() -> LogitGradient.of(fragment)))
                 .filter(whole -> whole.columns().op() instanceof RowOp.Concat
                         && whole.columns().inputs().size() == 2
                         && !groups.together(RowExpr.datasetsOf(fragment.roots())))
-                .flatMap(whole -> of(whole, groups));
+                .flatMap(whole -> of(whole, waves.map(ScoreWaves::harmonics).orElse(0), groups));
     }
 
-    private static Optional<JoinedSum> of(LogitGradient whole, SiteGroups groups) {
+    private static Optional<JoinedSum> of(LogitGradient whole, int harmonics, SiteGroups groups) {
         RowExpr own = whole.columns().input(0);
         RowExpr theirs = whole.columns().input(1);
         double[] coefficients = whole.coefficients().values();
@@ -56,7 +59,8 @@ public record JoinedSum(MaskedProduct rows, LogitGradient lenders, LogitGradient
                                 rows.hostSide().cohort(),
                                 theirs,
                                 Matrix.column(Arrays.copyOfRange(coefficients, own.cols(), coefficients.length)),
-                                RowExpr.constant(0))));
+                                RowExpr.constant(0)),
+                        harmonics));
     }
 
     /** Those that both the lender and the partner name, in the order in which that lender tries them. */

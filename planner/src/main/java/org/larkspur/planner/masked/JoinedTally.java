@@ -17,6 +17,9 @@ public final class JoinedTally {
 
     private static final int BYTES_FROM_THE_DEALER = 158;
 
+    /** Waves open one more cell of each row. The dealer sends four for each harmonic, and two more. */
+    private static final int CELLS_OF_A_HARMONIC = 4;
+
     private static final int PASSES_OF_A_STREAM = 64;
 
     public static final int GRADIENTS_OF_A_FIT = 30;
@@ -80,9 +83,12 @@ public final class JoinedTally {
                 traffic.carry(
                         lender.site(), dealer, column * sum.lenders().columns().cols());
                 traffic.carry(partner, dealer, column * sum.partners().columns().cols());
-                traffic.carry(lender.site(), partner, count * lender.rows() * BYTES_BETWEEN_SITES);
-                traffic.carry(partner, lender.site(), count * lender.rows() * BYTES_BETWEEN_SITES);
-                traffic.carry(dealer, lender.site(), count * lender.rows() * BYTES_FROM_THE_DEALER);
+                long rows = count * lender.rows();
+                long waveCell = sum.harmonics() == 0 ? 0 : MaskedTraffic.CELL_BYTES;
+                long waveCells = (long) CELLS_OF_A_HARMONIC * sum.harmonics() + 2;
+                traffic.carry(lender.site(), partner, rows * (BYTES_BETWEEN_SITES + waveCell));
+                traffic.carry(partner, lender.site(), rows * (BYTES_BETWEEN_SITES + waveCell));
+                traffic.carry(dealer, lender.site(), rows * (BYTES_FROM_THE_DEALER + waveCells * waveCell));
             }
         }
     }

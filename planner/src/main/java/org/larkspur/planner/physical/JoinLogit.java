@@ -12,6 +12,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.LogitGradient;
+import org.larkspur.algebra.fragment.ScoreWaves;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
@@ -44,7 +45,7 @@ public final class JoinLogit {
                     written.resultRows(),
                     written.resultCols(),
                     cells.stream()
-                            .mapToDouble(cell -> multiple * gradient.get(cell, 0))
+                            .mapToDouble(cell -> multiple * gradient.values()[cell])
                             .toArray());
         }
 
@@ -78,6 +79,21 @@ public final class JoinLogit {
     JoinLogit(SiteGroups groups, SeparateSites separateSites) {
         this.groups = groups;
         this.separateSites = separateSites;
+    }
+
+    /** Empty unless one part of the score lies with the label and the other at a partner, whichever the script gave first. */
+    Optional<Joined> wavesOf(ScoreWaves written) {
+        return Stream.of(written, written.swapped())
+                .map(ScoreWaves::fragment)
+                .flatMap(asked -> JoinedSum.of(asked, groups).stream()
+                        .map(sum -> new Joined(
+                                asked,
+                                sum,
+                                IntStream.range(0, asked.resultRows() * asked.resultCols())
+                                        .boxed()
+                                        .toList(),
+                                1)))
+                .findFirst();
     }
 
     /** Empty if it is no logistic gradient, or its score and its filters lie at one group of sites. */

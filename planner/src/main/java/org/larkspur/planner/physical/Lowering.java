@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.ScoreWaves;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Rounding;
@@ -64,6 +65,7 @@ public final class Lowering {
                 .flatMap(demand -> {
                     Fragment written = demand.fragment();
                     List<Demand> terms = written instanceof Fragment.LogitFit
+                                    || ScoreWaves.of(written).isPresent()
                                     || groups.together(RowExpr.datasetsOf(written.operands()))
                             ? List.of()
                             : SplitTerms.of(demand, groups, rounding);
@@ -89,6 +91,13 @@ public final class Lowering {
                             found.fragment().resultRows() == fit.design().cols())
                     .map(found -> found.asFit(fit));
             return new Aggregate(origin, fit, gradient, Set.of(), List.of(), Optional.empty(), joined);
+        }
+        Optional<ScoreWaves> waves = ScoreWaves.of(written);
+        if (waves.isPresent() && !groups.together(RowExpr.datasetsOf(written.operands()))) {
+            // The gradient with the same score needs the same of the sites, so a refusal is that of the gradient.
+            Fragment gradient = waves.get().gradient().fragment();
+            Optional<JoinLogit.Joined> joined = allowed(gradient).flatMap(_ -> joinLogit.wavesOf(waves.get()));
+            return new Aggregate(origin, written, gradient, Set.of(), List.of(), Optional.empty(), joined);
         }
         Set<Bound> premises = new LinkedHashSet<>();
         Fragment fragment =

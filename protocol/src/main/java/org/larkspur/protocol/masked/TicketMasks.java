@@ -5,6 +5,7 @@ import java.util.stream.IntStream;
 import org.larkspur.kernels.ring.Reach;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.SharedSigmoid;
+import org.larkspur.kernels.ring.SharedWaves;
 import org.larkspur.kernels.ring.SigmoidMasks;
 import org.larkspur.kernels.ring.SigmoidSupplies;
 
@@ -19,6 +20,9 @@ public record TicketMasks(SharedSeed seed) {
     /** The rows of a block of a pass: half a megabyte each way. */
     public static final int PASS_ROWS = 4096;
 
+    /** The rows of a block of supplies for waves: at most half a megabyte. */
+    public static final int WAVE_ROWS = 256;
+
     /** One pass's draws, block after block. For one thread. */
     public static final class Pass {
         private final Masks scores;
@@ -26,6 +30,8 @@ public record TicketMasks(SharedSeed seed) {
         private final Masks sums;
         private final Masks supplies;
         private final Masks residuals;
+        private final Masks openings;
+        private final Masks waves;
 
         private Pass(SharedSeed seed, int ticket) {
             scores = seed.masks("scores", ticket);
@@ -33,6 +39,8 @@ public record TicketMasks(SharedSeed seed) {
             sums = seed.masks("sums", ticket);
             supplies = seed.masks("supplies", ticket);
             residuals = residualMasks(seed, ticket);
+            openings = seed.masks("openings", ticket);
+            waves = seed.masks("waves", ticket);
         }
 
         /** The dealer draws a block's three together, and the site each as it needs it. */
@@ -55,6 +63,16 @@ public record TicketMasks(SharedSeed seed) {
         /** Only the partner's are drawn. */
         public SigmoidSupplies supplies(int rows, Reach reach) {
             return SigmoidSupplies.of(supplies.next(SigmoidSupplies.bytes(rows, reach)), rows, reach);
+        }
+
+        /** For {@link SharedWaves}, as {@link #waves} is. */
+        public RingMatrix openings(int rows) {
+            return drawn(openings, rows, SharedWaves.OPENED);
+        }
+
+        /** Only the partner's are drawn. */
+        public RingMatrix waves(int rows, int harmonics) {
+            return drawn(waves, rows, SharedWaves.supplies(harmonics));
         }
 
         /** What the site takes off its shares of the residuals, before its peer multiplies them. */

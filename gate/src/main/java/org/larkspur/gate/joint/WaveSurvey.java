@@ -1,0 +1,104 @@
+package org.larkspur.gate.joint;
+
+import java.util.List;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.ScoreWaves;
+import org.larkspur.gate.Declined;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.Variety;
+import org.larkspur.kernels.ring.Reach;
+import org.larkspur.kernels.ring.SharedWaves;
+
+/**
+ * Certifies {@link ScoreWaves}. Each row of a class adds a point of the unit circle to each of its harmonics, so none dominates. But if
+ * the other rows all had one position, a few would stand out. So the score must vary, and must not lie where the sigmoid is flat. The
+ * floor is on the sigmoid's slope, which at a + b is at least the slope at a times exp(-|b|).
+ */
+final class WaveSurvey implements PassSurvey {
+    /** Beyond this score the slope is under a hundredth of its greatest. */
+    private static final double FLAT = 6;
+
+    private final Rules rules;
+    private final boolean lends;
+    private final int harmonics;
+    private final CurveFloor slopes = new CurveFloor();
+
+    /** By class. The partner has only the first. */
+    private final List<Variety> scores;
+
+    private final long[] counts = new long[2];
+    private final long[] sloping = new long[2];
+    private long leftOut;
+    private double peak;
+    private boolean hasOtherLabels;
+
+    WaveSurvey(Rules rules, boolean lends, int harmonics) {
+        this.rules = rules;
+        this.lends = lends;
+        this.harmonics = harmonics;
+        this.scores = List.of(new Variety(rules.threshold()), new Variety(rules.threshold()));
+    }
+
+    @Override
+    public void measureNext(ScoreReader reader) {
+        double score = reader.next();
+        if (!reader.inCohort()) {
+            leftOut++;
+            return;
+        }
+        double label = reader.label();
+        hasOtherLabels |= label != 0 && label != 1;
+        peak = Math.max(peak, Math.abs(score));
+        if (Double.isFinite(score)) {
+            int of = label == 1 ? 1 : 0;
+            double odds = Math.exp(-Math.abs(score));
+            scores.get(of).add(score, 1);
+            counts[of]++;
+            sloping[of] += Math.abs(score) <= FLAT ? 1 : 0;
+            slopes.add(lends ? Math.min(1, 4 * odds / ((1 + odds) * (1 + odds))) : odds);
+        }
+    }
+
+    @Override
+    public Reach reach() {
+        if (hasOtherLabels) {
+            throw Declined.because(Refusal.LABEL_NOT_BINARY);
+        }
+        Reach reach = Reach.holding(lends && Double.isFinite(peak) ? 0 : peak)
+                .orElseThrow(() -> Declined.because(Refusal.SCORE_OUT_OF_RANGE));
+        // With as many sums as people, their scores could be solved for.
+        long least = Math.max(rules.threshold(), (SharedWaves.cellsOfAClass(harmonics) + 1L) * rules.rowsPerPerson());
+        for (int of = 0; of < scores.size(); of++) {
+            long rows = counts[of];
+            if (rows > 0 && rows < least) {
+                throw Declined.because(Refusal.FEW_ROWS_IN_CELL);
+            } else if (rules.nearlyConstant(scores.get(of))) {
+                throw Declined.because(Refusal.NEARLY_CONSTANT);
+            } else if (2 * sloping[of] < rows) {
+                throw Declined.because(Refusal.UNCERTIFIED_SUM);
+            }
+        }
+        return reach;
+    }
+
+    @Override
+    public boolean isEmpty() {
+        return counts[0] + counts[1] == 0;
+    }
+
+    @Override
+    public List<Long> shown(long all) {
+        return slopes.shown(rules, all);
+    }
+
+    @Override
+    public boolean certifies(MagnitudeBound peers, long all) {
+        MagnitudeBound own = slopes.fine();
+        return isEmpty() || (own.spreads(peers, rules, all) && own.hasRest(peers, rules, all, all));
+    }
+
+    /** The rows outside the cohort. */
+    long leftOut() {
+        return leftOut;
+    }
+}
