@@ -146,12 +146,12 @@ def test_a_joined_model_is_validated_as_its_pooled_scores_would_be(joined, blur)
     assert found.auc == pytest.approx(auc, abs=1e-4 + blur / 10 / y.sum()) and found.ks == pytest.approx(ks, abs=0.01)
     assert found.auc_bounds[0] <= auc <= found.auc_bounds[1] and found.ks_bounds[0] <= ks <= found.ks_bounds[1]
     assert found.auc_std_error == pytest.approx(np.sqrt(sum(r.var() / len(r) for r in ranks)), rel=0.03)
-    table = found.calibration
-    bands = np.digitize(p, table["upper"][:-1], right=True)
-    assert len(table) >= 9 and table["count"].sum() == ROWS
-    assert_allclose(table["count"], np.bincount(bands), atol=30 + blur)
-    assert_allclose(table["events"], np.bincount(bands, y), atol=15 + blur)
-    assert_allclose(table["predicted"], np.bincount(bands, p) / np.bincount(bands), rtol=0.02)
+    _, upper, counts, events, predicted, *_ = np.asarray(found.calibration).T
+    bands = np.digitize(p, upper[:-1], right=True)
+    assert len(counts) >= 9 and counts.sum() == ROWS
+    assert_allclose(counts, np.bincount(bands), atol=30 + blur)
+    assert_allclose(events, np.bincount(bands, y), atol=15 + blur)
+    assert_allclose(predicted, np.bincount(bands, p) / np.bincount(bands), rtol=0.02)
 
 
 def test_no_band_of_a_joined_score_cuts_through_its_ties(joined):
@@ -161,9 +161,9 @@ def test_no_band_of_a_joined_score_cuts_through_its_ties(joined):
     flags = W[:, [2, 4, 5]]
     p = references.sigmoid(flags @ references.newton(flags, Y, 0)[0]).ravel()
     assert found.auc == pytest.approx(shares_outranked(p, Y.ravel(), 1).mean(), abs=1e-3)
-    counts = np.bincount(np.digitize(p, found.calibration["upper"][:-1], right=True))
+    _, upper, counts, *_ = np.asarray(found.calibration).T
     assert len(counts) > 1
-    assert_allclose(found.calibration["count"], counts, atol=0.006 * ROWS)
+    assert_allclose(counts, np.bincount(np.digitize(p, upper[:-1], right=True)), atol=0.006 * ROWS)
 
 
 @pytest.mark.parametrize("parts", ["A[, 1] / 2, A[, 4] - 1", "A[, 4] - 1, A[, 1] / 2"])
