@@ -166,6 +166,7 @@ class Record:
     budget: int  # of each site's row memory, in bytes
     workers: int = 0  # of the largest lender
     masked_joins: bool = False
+    dealers: set[str] = field(default_factory=set)
     orders: list[Order] = field(default_factory=list)
     given_up: list[Order] = field(default_factory=list)  # by a restore. `orders` has each again, as of the backup
     listings: dict[int, list[dict]] = field(default_factory=dict)  # each analyst's jobs, at the end

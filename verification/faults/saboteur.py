@@ -162,7 +162,7 @@ class Saboteur:
             self._record.skews += (Skew(fault.node, fault.clock_offset, fault.ordered, time.time()),)
         else:
             self.await_death(fault.node)
-            if fault.node in self._cluster.sites:
+            if fault.node in self._record.logs:
                 self._witness_log(fault.node, fault.ordered - UNSYNCED_SECONDS)
             self._change_disk(fault.node, disk)
             self._cluster.command("start", fault.node)
@@ -200,7 +200,7 @@ class Saboteur:
                 len(leaders) == 1
                 and all(health.get("role") in ("leader", "follower") for health in healths)
                 and leaders[0]["ready"]
-                and all(self._cluster.is_ready(each.node) for each in returning if each.node in self._cluster.sites)
+                and all(self._cluster.is_ready(each.node) for each in returning if each.node in self._record.logs)
                 and self._has_its_workers()
             )
 

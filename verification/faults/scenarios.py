@@ -12,7 +12,7 @@ from .draws import draw_rounds
 from .moves import OUTAGE_SECONDS, hold, leader_first, lift_all, load_before_an_outage, outage, tempt_to_forget
 from .stage import ITERATIONS, Inconclusive, Stage
 from .watch import INTERMEDIATES
-from .work import Chain, Joined, Reweighted, Weighted, Wide
+from .work import Chain, Joined, JoinedFit, Reweighted, Weighted, Wide
 
 MIB = 2**20
 PAUSE_SECONDS = 30
@@ -20,6 +20,8 @@ NEAR_MISS_SECONDS = 110
 ROT_SECONDS = 10
 SECONDS_TO_BE_SEEN = 0.5  # for every descent to be asked how far it has got
 ANSWER_SECONDS = 3  # for a site to answer all the open steps
+DEALER = "dealer-1"
+PASSES_BEFORE_A_FAULT = 3
 WITNESS_SECONDS = 3  # for its peers to hear that a coordinator has moved on since its backup
 
 
@@ -255,6 +257,22 @@ def joins(stage: Stage) -> None:
         stage.await_end([stage.analysts.place(Joined("bureau", 31))])
 
 
+def joined_fits(stage: Stage) -> None:
+    """Two joined logits are fitted while a lender publishes, and it, the partner, the dealer and the leader are each killed."""
+    saboteur, lender = stage.saboteur, stage.book.publishers[0]
+    for n, node in enumerate((lender, stage.book.size.partners[0], DEALER, None)):
+        orders = [stage.analysts.place(JoinedFit("bureau", 1 + 4 * n + 2 * each)) for each in range(2)]
+        stage.await_masked_rows(orders[0], "joined sum")
+        if node == lender:
+            saboteur.publish(lender)
+        stage.await_further_round_trips(orders[0], PASSES_BEFORE_A_FAULT, stage.book.size.patience)
+        fault = saboteur.strike("kill", node or saboteur.leader())
+        if orders[0].ending:
+            raise Inconclusive(f"{orders[0]} had ended before {fault.node} was killed")
+        hold(stage, fault, 0)
+        stage.await_end(orders)
+
+
 def workers_lost(stage: Stage) -> None:
     """The largest lender scans on Spark. Workers rot, hang and lose a disk; then the master and the gateway die."""
     saboteur, site = stage.saboteur, stage.book.size.lenders[0]
@@ -382,6 +400,7 @@ class Scenario:
     budget: Callable[[Book], int] = _usual_budget
     workers: int = 0
     masked_joins: bool = False
+    dealers: int = 0
     separate_clocks: bool = False
 
 
@@ -405,6 +424,7 @@ SCENARIOS = {
     "leader-lost": Scenario(leader_lost),
     "resumed": Scenario(resumed),
     "joins": Scenario(joins, masked_joins=True),
+    "joined-fits": Scenario(joined_fits, coordinators=1, masked_joins=True, dealers=1),
     "coordinator-restored": Scenario(coordinator_restored),
     "near-miss": Scenario(near_miss, coordinators=1),
     "blackout": Scenario(blackout, coordinators=1),

@@ -119,12 +119,12 @@ class Stage:
                     raise TimeoutError(f"{order} did not end")
                 time.sleep(0.1)
 
-    def await_masked_rows(self, order: Order) -> None:
-        """Until the product that this job needs is being built."""
+    def await_masked_rows(self, order: Order, what: str = "masked product") -> None:
+        """Until the product that this job needs is being built, or else its joined sum."""
         deadline = time.monotonic() + self.book.size.patience
-        while "masked" not in ((job := self.analysts.look(order)).get("waiting_for") or ""):
+        while what not in ((job := self.analysts.look(order)).get("waiting_for") or ""):
             if job.get("state") in ENDED or time.monotonic() > deadline:
-                raise Inconclusive(f"{order} was never seen to wait for a masked product: {job.get('error', '')}")
+                raise Inconclusive(f"{order} was never seen to wait for a {what}: {job.get('error', '')}")
             time.sleep(0.05)
 
     def _dataset_at(self, site: str) -> str:

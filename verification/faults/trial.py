@@ -47,11 +47,12 @@ class Trial:
         self.folder.mkdir(parents=True)
         options = {"coordinators": scenario.coordinators, "site_memory": f"{record.budget // MIB}MiB"}
         options |= {"workers": f"{self.book.size.lenders[0]}={scenario.workers}"} if scenario.workers else {}
-        options |= {"allow_masked_joins": True, "dealers": 0} if scenario.masked_joins else {}
+        options |= {"allow_masked_joins": True, "dealers": scenario.dealers} if scenario.masked_joins else {}
         clocks = separate_clocks() if scenario.separate_clocks else nullcontext()
         with clocks, running_cluster(self.folder / "cluster", self.book.sources(0), **options) as cluster:
-            record.logs = {site: Path(cluster.nodes[site]["boundary_log"]) for site in cluster.sites}
-            record.log_copies = {site: _copy_of_log(cluster, site) for site in cluster.sites}
+            record.dealers = set(cluster.dealers)
+            record.logs = {site: Path(cluster.nodes[site]["boundary_log"]) for site in cluster.sites + cluster.dealers}
+            record.log_copies = {site: _copy_of_log(cluster, site) for site in record.logs}
             anchors = self._play(scenario.play, cluster, record, findings)
             outputs = {name: _all_output(Path(node["output"])) for name, node in cluster.nodes.items()}
             record.out_of_memory = {name for name, output in outputs.items() if b"OutOfMemoryError" in output}
@@ -142,6 +143,6 @@ def _faults_in_words(record: Record, seconds: float) -> str:
     in_flight = [fault.jobs_in_flight for fault in record.faults] or [0]
     return (
         f"{len(record.faults)} faults ({', '.join(f'{count} {kind}' for kind, count in kinds.most_common())}) "
-        f"on {min(in_flight)} to {max(in_flight)} open jobs, and {len(record.publications) - len(record.logs)} "
+        f"on {min(in_flight)} to {max(in_flight)} open jobs, and {len(record.publications) - len(record.book.size.sites)} "
         f"publications, in {seconds:.0f} s"
     )

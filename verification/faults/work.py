@@ -13,6 +13,7 @@ from .modellers import ModellersLoop
 CARRIED_COLUMNS = 8
 CENTRAL_COLUMNS = 4000
 SUMS, SUMMING_ITERATIONS = 40, 25
+NEWTON_STEPS = 15
 TABLED_COLUMNS = 40  # enough for X'WX to be asked for as a table of moments
 
 
@@ -155,6 +156,36 @@ class Joined:
 
     def rows(self, book: Book, site: str, edition: int) -> int:
         return next(len(book.part(name, site, edition)) for name in self.datasets if site in book.holders(name))
+
+
+@dataclass(frozen=True)
+class JoinedFit(Joined):
+    """A logit on both sides' columns, and the waves that would validate it. Each is a joined sum, which needs a dealer."""
+
+    @property
+    def datasets(self) -> tuple[str, ...]:
+        return "loans", "defaults", self.partners
+
+    def submission(self) -> tuple[str, dict]:
+        script = f"""
+            X = read($X); Z = read($Z); y = read($y)
+            X = X[, {self.first}:{self.first + 1}]
+            [b, left, gradients] = fitLogit(cbind(X, Z[, 1]), y)
+            write(b, $beta)
+            write(joinedWaves(X[, 1] / 4, Z[, 1] / 4, y, 16), $waves)
+        """
+        return script, {"X": "loans", "Z": self.partners, "y": "defaults", "beta": "beta", "waves": "waves"}
+
+    def answer(self, parts: dict[str, list[np.ndarray]]) -> dict[str, np.ndarray]:
+        x = np.vstack([part[:, self.first - 1 : self.first + 1] for part in parts["loans"]])
+        y, z = np.vstack([part[:, :1] for part in parts["defaults"]]), parts[self.partners][0][:, :1]
+        design, beta = np.hstack([x, z, np.ones_like(z)]), np.zeros((4, 1))
+        for _ in range(NEWTON_STEPS):
+            p = 1 / (1 + np.exp(-design @ beta))
+            beta -= np.linalg.solve(design.T @ (design * p * (1 - p)), design.T @ (p - y))
+        positions = 7 / 8 / (1 + np.exp(-(x[:, :1] + z) / 4))
+        angles = 2 * np.pi * positions * np.arange(1, 17)
+        return {"beta": beta, "waves": np.hstack([1 - y, y]).T @ np.hstack([np.cos(angles), np.sin(angles), positions])}
 
 
 @dataclass(frozen=True)

@@ -7,7 +7,7 @@ from itertools import pairwise
 from typing import Iterator
 
 from ..record import Fault, Order, Record
-from ..work import Carrier, Chain, Joined, Model, sites_of
+from ..work import Carrier, Chain, Joined, JoinedFit, Model, sites_of
 from .findings import Findings
 
 THRESHOLD = 50
@@ -84,7 +84,7 @@ def _check_release(record: Record, site: str, line: dict, order: Order | None, f
         if line["cells"]:
             findings.violate("fifty-rows", f"{where} is a control message with cells")
     elif line["kind"] == "masked" and record.masked_joins:
-        if not (order and isinstance(order.work, Joined) and {site, line["to"]} <= sites_of(order.work, record.book)):
+        if not (order and isinstance(order.work, Joined) and {site, line["to"]} <= _parties(record, order)):
             findings.violate("masked", f"{where} sent masked rows to {line['to']} for {order}")
     elif line["kind"] != "aggregate":
         findings.violate("fifty-rows", f"{where} is of the kind {line['kind']}, which no site has allowed")
@@ -110,10 +110,15 @@ def _check_release(record: Record, site: str, line: dict, order: Order | None, f
             findings.violate("fifty-rows", f"{where} has {line['bytes']} bytes for {line['cells']} cells")
 
 
+def _parties(record: Record, order: Order) -> set[str]:
+    return sites_of(order.work, record.book) | (record.dealers if isinstance(order.work, JoinedFit) else set())
+
+
 def _is_outline(record: Record, line: dict, order: Order | None) -> bool:
-    """The one aggregate that a site may show another, if both have opted in and a joined job needs them."""
+    """The aggregates that a site may show another, if both have opted in and a joined job needs them."""
     joined = record.masked_joins and order is not None and isinstance(order.work, Joined)
-    return joined and line["what"] == "outline" and line["to"] in sites_of(order.work, record.book)
+    shown = ("outline", "cover", "centre", "floor") if joined and isinstance(order.work, JoinedFit) else ("outline",)
+    return joined and line["what"] in shown and line["to"] in sites_of(order.work, record.book)
 
 
 def _counts_every_row(record: Record, site: str, edition: int, line: dict, order: Order) -> bool:
