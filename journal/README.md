@@ -1032,3 +1032,4 @@ One entry for each bug, under its id.
 - [6300](6300-K19-a-remainder-must-be-rounding-and-say-nothing.md) K19: a remainder must be rounding, and say nothing of the label
 - [6700](6700-J1-J2-a-lenders-terms-and-filled-cells.md) A lender's terms bind its range, and filled cells hide nobody
 - [6701](6701-validating-a-joined-score.md) Validating a joined score by waves, and not by a histogram
+- [6000](6000-a-harder-yardstick.md) A harder yardstick, and each job's own caps
