@@ -35,6 +35,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.DataFile;
 import org.larkspur.ingest.BorrowerColumns;
+import org.larkspur.ingest.BorrowerHash;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.ingest.SchemaFile;
@@ -48,21 +49,31 @@ final class PooledData {
             Math.min(Integer.MAX_VALUE - 8, Runtime.getRuntime().maxMemory() / Double.BYTES / 3);
 
     /** What a row costs beyond its cells, while it is an entry of a list. */
-    private static final int CELLS_A_ROW = 14;
+    private static final int CELLS_A_ROW = 19;
 
     private final SortedMap<String, List<DataFile>> datasets = new TreeMap<>();
     private final Map<DatasetName, Datasets.Whole> loaded = new HashMap<>();
 
+    private final Map<DatasetName, PooledLink.Side> stored = new HashMap<>();
+    private final Map<DatasetName, DatasetName> follows;
     private final PrintWriter owner;
 
-    private record Row(long key, double[] cells) {}
+    private record Row(long key, double[] cells, BorrowerHash borrower) {}
 
     /**
      * @param sites whose files to read, or null for all
      * @param without whose files to leave out, or null
+     * @param follows for each dataset that is linked, the lenders' dataset whose rows it follows
      * @param owner is shown each schema that is drafted
      */
-    PooledData(Path data, List<String> sites, List<String> without, PrintWriter owner) throws IOException {
+    PooledData(
+            Path data,
+            List<String> sites,
+            List<String> without,
+            Map<DatasetName, DatasetName> follows,
+            PrintWriter owner)
+            throws IOException {
+        this.follows = follows;
         this.owner = owner;
         List<DataFile> files = DataFile.inDataFolder(data);
         List<DataFile> leftOut = without == null ? List.of() : ofSites(files, without);
@@ -85,10 +96,18 @@ final class PooledData {
     }
 
     Datasets.Whole read(DatasetName name) {
-        return loaded.computeIfAbsent(name, this::load);
+        return loaded.computeIfAbsent(
+                name,
+                _ -> follows.containsKey(name)
+                        ? PooledLink.of(stored(name), stored(follows.get(name)))
+                        : stored(name).rows());
     }
 
-    private Datasets.Whole load(DatasetName name) {
+    private PooledLink.Side stored(DatasetName name) {
+        return stored.computeIfAbsent(name, this::load);
+    }
+
+    private PooledLink.Side load(DatasetName name) {
         List<DataFile> files = datasets.get(name.toString());
         if (files == null) {
             throw new LarkspurException(
@@ -119,19 +138,22 @@ final class PooledData {
         requireSameUnits(map);
         DoubleBuffer cells = DoubleBuffer.allocate(height * map.cols());
         ByteBuffer keys = ByteBuffer.allocate(height * Long.BYTES);
+        List<BorrowerHash> borrowers = new ArrayList<>();
         for (SiteId site : map.sites()) {
             for (Row row : rowsAt.get(site)) {
                 cells.put(row.cells);
                 keys.putLong(row.key);
+                borrowers.add(row.borrower);
             }
         }
-        return new Datasets.Whole(
+        Datasets.Whole whole = new Datasets.Whole(
                 new Matrix(height, map.cols(), cells.array()),
                 map.schema(),
                 map.hasKeys()
                         ? Optional.of(HexFormat.of().formatHex(Sha256.begin().digest(keys.array())))
                         : Optional.empty(),
                 map.holdings());
+        return new PooledLink.Side(whole, borrowers);
     }
 
     /** A pooled matrix does not tell which of its columns a script uses, so all must agree. */
@@ -151,12 +173,14 @@ final class PooledData {
             RowSource source = SourceFiles.open(file.path(), schema);
             Schema visible = BorrowerColumns.without(source.schema());
             int width = visible.size();
+            boolean namesBorrowers = BorrowerColumns.areIn(source.schema());
             Set<Long> keys = new HashSet<>();
             source.sendTo((key, cells, from) -> {
                 if (!keys.add(key)) {
                     throw new ImportException("a key occurs twice in " + file.dataset());
                 }
-                rows.add(new Row(key, Arrays.copyOfRange(cells, from, from + width)));
+                BorrowerHash borrower = namesBorrowers ? BorrowerHash.in(cells, from + width) : BorrowerHash.ofKey(key);
+                rows.add(new Row(key, Arrays.copyOfRange(cells, from, from + width), borrower));
                 if ((others + rows.size()) * (width + CELLS_A_ROW) > MAX_CELLS) {
                     throw new LarkspurException(
                             ErrorCode.LIMIT_EXCEEDED,

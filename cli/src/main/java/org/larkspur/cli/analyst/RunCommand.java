@@ -2,13 +2,18 @@ package org.larkspur.cli.analyst;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.library.Procedures;
+import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.Exit;
 import org.larkspur.cli.Subcommand;
 import org.larkspur.cli.client.ApiClient;
 import org.larkspur.cli.client.SubmitRequest;
 import org.larkspur.language.machine.Script;
 import org.larkspur.language.value.Datasets;
+import org.larkspur.site.policy.SitePolicy;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,13 +48,22 @@ public final class RunCommand extends Subcommand {
                     "Run in this process on DATA/<site>/<dataset> files, with no rewrites, privacy rules or accuracy check.")
     private Path pooled;
 
+    @Option(
+            names = "--policy",
+            paramLabel = "FILE",
+            description =
+                    "With --pooled: link the datasets under this policy's \"links\". Its other settings are not used.")
+    private Path policy;
+
     @Mixin
     private ConnectionOptions access;
 
     @Override
     protected void run() throws IOException, InterruptedException {
         SubmitRequest request = call.request();
-        if (pooled == null) {
+        if (pooled == null && policy != null) {
+            throw new CommandFailure(Exit.USAGE, "--policy goes with --pooled. A cluster's sites have their own");
+        } else if (pooled == null) {
             runFederated(request);
         } else {
             runPooled(request);
@@ -78,12 +92,14 @@ public final class RunCommand extends Subcommand {
     }
 
     private void runPooled(SubmitRequest request) throws IOException {
+        Map<DatasetName, DatasetName> links =
+                policy == null ? Map.of() : SitePolicy.read(policy).follows();
         try {
             report.finished(Script.compile(Procedures.expand(request.script()))
                     .runOn(
                             request.args(),
                             new Datasets.Pooled(
-                                    new PooledData(pooled, request.sites(), request.without(), err())::read)));
+                                    new PooledData(pooled, request.sites(), request.without(), links, err())::read)));
         } catch (LarkspurException failure) {
             report.refused(failure);
             throw failure;

@@ -10,12 +10,12 @@ import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.client.ApiClient;
 
 /** Waits until a local cluster's sites have made the links that they can, so that the very next job may join. */
-record AwaitLinks(RunFolder folder) {
+public record AwaitLinks(RunFolder folder) {
     private static final Duration REQUEST = Duration.ofSeconds(10);
     private static final Duration LIMIT = Duration.ofHours(1);
 
     /** Says which links are lacking in the end, and why. */
-    void andReportTo(PrintWriter notices) throws IOException, InterruptedException {
+    public void andReportTo(PrintWriter notices) throws IOException, InterruptedException {
         LocalCluster cluster = LocalCluster.in(folder);
         if (cluster.layout().hosts().isEmpty()) {
             return;

@@ -27,4 +27,9 @@ public record ClusterSettings(
             throw new IllegalArgumentException("a site can have up to " + SparkProcesses.MOST_WORKERS + " workers");
         }
     }
+
+    /** The same, with partners that listen for linking and masked exchange. */
+    public ClusterSettings joining() {
+        return new ClusterSettings(rttMs, mbit, siteMemoryBytes, true, true, workers);
+    }
 }

@@ -7,6 +7,7 @@ import org.larkspur.cli.DataFile;
 import org.larkspur.cli.DefaultPolicy;
 import org.larkspur.cli.generate.DataFolder;
 import org.larkspur.cli.generate.FileFormat;
+import org.larkspur.cli.generate.Keys;
 import org.larkspur.cli.generate.LoanBook;
 import org.larkspur.site.policy.SitePolicy;
 
@@ -35,13 +36,13 @@ public sealed interface DataOrigin {
         }
     }
 
-    record Generated(long rows) implements DataOrigin {
+    record Generated(long rows, Keys keys) implements DataOrigin {
         static final String OPTION = "--rows ";
         private static final long SEED = 1;
 
         @Override
         public List<DataFile> files(Path scratch) throws IOException {
-            new DataFolder(new LoanBook(rows, SEED), FileFormat.PARQUET).write(scratch);
+            new DataFolder(new LoanBook(rows, SEED, keys), FileFormat.PARQUET).write(scratch);
             return DataFile.inDataFolder(scratch);
         }
 

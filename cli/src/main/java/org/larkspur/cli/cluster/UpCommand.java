@@ -11,6 +11,7 @@ import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.DefaultPolicy;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Subcommand;
+import org.larkspur.cli.generate.Keys;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
 import picocli.CommandLine.ArgGroup;
@@ -106,7 +107,7 @@ final class UpCommand extends Subcommand {
         private long rows;
 
         DataOrigin origin() {
-            return data == null ? new DataOrigin.Generated(rows) : new DataOrigin.Folder(data);
+            return data == null ? new DataOrigin.Generated(rows, Keys.RANGES) : new DataOrigin.Folder(data);
         }
     }
 

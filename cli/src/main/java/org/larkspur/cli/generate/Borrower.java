@@ -23,6 +23,11 @@ record Borrower(long key, int lender, double[] factors, long seed) {
         return new Borrower(key, lender, factors, random.nextLong());
     }
 
+    /** The same loan under another number, and as that person's. */
+    Borrower as(long number, Borrower person) {
+        return new Borrower(number, lender, person.factors, seed);
+    }
+
     /** This borrower's own noise in one dataset, the same each time it is asked for. */
     SplittableRandom noise(String dataset) {
         return new SplittableRandom(seed + dataset.hashCode());

@@ -39,6 +39,13 @@ public final class GenerateCommand extends Subcommand {
     private Book kind = Book.DENSE;
 
     @Option(
+            names = "--keys",
+            paramLabel = "KIND",
+            description =
+                    "ranges, the default, can be joined as it is. real has hashed borrowers, repeats and misses, and must be linked.")
+    private Keys keys = Keys.RANGES;
+
+    @Option(
             names = "--missing",
             paramLabel = "SHARE",
             description = "Leave this share of the loans' dense cells empty.")
@@ -80,7 +87,10 @@ public final class GenerateCommand extends Subcommand {
         if (slice.length != 2 || slice[0] < 1 || slice[0] > slice[1]) {
             throw new CommandFailure(Exit.USAGE, "--slice takes I and N, with I from 1 to N");
         }
-        LoanBook book = new LoanBook(kind, rows, seed, missing);
+        if (keys == Keys.REAL && (npy != null || store != null)) {
+            throw new CommandFailure(Exit.USAGE, "--keys real goes only with --out");
+        }
+        LoanBook book = new LoanBook(kind, rows, seed, missing, keys);
         if (out != null) {
             new DataFolder(book, csv ? FileFormat.CSV : FileFormat.PARQUET).write(out);
         }

@@ -22,32 +22,36 @@ public final class LoanBook {
     public static final long FEWEST_ROWS = 100;
 
     static final int LENDERS = 14;
+    static final String LOANS = "loans";
 
     private static final int[] PERCENT = {24, 16, 12, 9, 8, 6, 5, 5, 4, 3, 3, 2, 2, 1};
     private static final List<String> FAMILIES = List.of(
             "balance", "payment", "utilisation", "arrears", "inflow", "outflow", "enquiries", "limit", "fees", "cash");
     private static final List<String> PARTNER_DATASETS = List.of("bureau", "telco", "payroll");
 
-    /** One site's part of a dataset. The file's i-th line holds the book's row {@code order(i)}. */
-    record Share(String site, DatasetRecipe dataset, long firstRow, long rows, LongUnaryOperator order) {}
+    /** One site's part of a dataset. The file has the book's rows {@code order(i)}, or at a partner those people, if it knows them. */
+    record Share(
+            String site, DatasetRecipe dataset, long firstRow, long rows, LongUnaryOperator order, boolean lends) {}
 
     private final long rows;
     private final long seed;
+    private final Keys keys;
     private final long[] firstRows = new long[LENDERS + 1];
     private final List<DatasetRecipe> lenderDatasets;
     private final List<DatasetRecipe> partnerDatasets;
 
-    public LoanBook(long rows, long seed) {
-        this(Book.DENSE, rows, seed, 0);
+    public LoanBook(long rows, long seed, Keys keys) {
+        this(Book.DENSE, rows, seed, 0, keys);
     }
 
     /** @param missingShare of the cells in the dense columns of {@code loans} */
-    LoanBook(Book book, long rows, long seed, double missingShare) {
+    LoanBook(Book book, long rows, long seed, double missingShare, Keys keys) {
         if (rows < FEWEST_ROWS) {
             throw new IllegalArgumentException("a loan book has at least " + FEWEST_ROWS + " rows");
         }
         this.rows = rows;
         this.seed = seed;
+        this.keys = keys;
         int percent = 0;
         for (int lender = 0; lender < LENDERS; lender++) {
             percent += PERCENT[lender];
@@ -97,7 +101,21 @@ public final class LoanBook {
         while (row >= firstRows[lender + 1]) {
             lender++;
         }
-        return Borrower.at(row, lender, seed);
+        Borrower own = Borrower.at(row, lender, seed);
+        return keys == Keys.RANGES
+                ? own
+                : own.as(
+                        1_000 + LENDERS * (row - firstRows[lender]) + lender,
+                        Borrower.at(keys.personOf(row), lender, seed));
+    }
+
+    /** The same person at a partner. */
+    Borrower person(long person) {
+        return keys == Keys.RANGES ? borrower(person) : Borrower.at(person, 0, seed);
+    }
+
+    Keys keys() {
+        return keys;
     }
 
     List<Share> shares() {
@@ -106,12 +124,17 @@ public final class LoanBook {
             String site = String.format(Locale.ROOT, "lender-%02d", lender + 1);
             long first = firstRows[lender];
             for (DatasetRecipe dataset : lenderDatasets) {
-                shares.add(new Share(site, dataset, first, rowsOf(lender), line -> first + line));
+                shares.add(new Share(site, dataset, first, rowsOf(lender), line -> first + line, true));
             }
         }
         for (int partner = 0; partner < partnerDatasets.size(); partner++) {
-            shares.add(
-                    new Share("partner-" + (partner + 1), partnerDatasets.get(partner), 0, rows, scrambled(partner)));
+            shares.add(new Share(
+                    "partner-" + (partner + 1),
+                    partnerDatasets.get(partner),
+                    0,
+                    keys.people(rows),
+                    scrambled(partner, keys.people(rows)),
+                    false));
         }
         return shares;
     }
@@ -127,11 +150,11 @@ public final class LoanBook {
         }
         columns.addAll(forCohorts);
         columns.addAll(CodedColumns.oneHot(columns.size(), rowsOf(LENDERS - 1)));
-        return new DatasetRecipe("loans", columns);
+        return new DatasetRecipe(LOANS, columns);
     }
 
     /** Every row once, in long strides around the book: a shuffle that needs no memory. */
-    private LongUnaryOperator scrambled(int partner) {
+    private static LongUnaryOperator scrambled(int partner, long rows) {
         BigInteger stride = BigInteger.valueOf((long) (rows * (0.382 + 0.137 * partner)));
         while (!stride.gcd(BigInteger.valueOf(rows)).equals(BigInteger.ONE)) {
             stride = stride.add(BigInteger.ONE);

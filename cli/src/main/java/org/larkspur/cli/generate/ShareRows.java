@@ -2,6 +2,7 @@ package org.larkspur.cli.generate;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBDataChunkWriter;
 import org.duckdb.DuckDBTableFunction;
@@ -15,7 +16,12 @@ import org.larkspur.cli.generate.LoanBook.Share;
 record ShareRows(LoanBook book, Share share) implements DuckDBTableFunction<Share, AtomicLong, Void> {
     @Override
     public Share bind(DuckDBTableFunctionBindInfo table) {
-        table.addResultColumn("key", DuckDBColumnType.BIGINT);
+        if (hasKeys()) {
+            table.addResultColumn("key", DuckDBColumnType.BIGINT);
+        }
+        if (namesBorrowers()) {
+            table.addResultColumn("borrower", DuckDBColumnType.VARCHAR);
+        }
         share.dataset().columns().forEach(column -> table.addResultColumn(column.name(), DuckDBColumnType.DOUBLE));
         return share;
     }
@@ -29,24 +35,46 @@ record ShareRows(LoanBook book, Share share) implements DuckDBTableFunction<Shar
 
     @Override
     public long apply(DuckDBTableFunctionCallInfo call, DuckDBDataChunkWriter chunk) {
-        long first = call.<AtomicLong>getInitData().getAndAdd(chunk.capacity());
-        int lines = (int) Math.clamp(share.rows() - first, 0, chunk.capacity());
-        long[] keys = new long[lines];
-        double[][] rows = new double[lines][share.dataset().width()];
-        IntStream.range(0, lines).parallel().forEach(line -> {
-            Borrower borrower = book.borrower(share.order().applyAsLong(first + line));
+        long[] numbers = LongStream.generate(call.<AtomicLong>getInitData()::getAndIncrement)
+                .takeWhile(line -> line < share.rows())
+                .map(share.order())
+                .filter(number -> share.lends() || book.keys().isKnown(number, share.site()))
+                .limit(chunk.capacity())
+                .toArray();
+        long[] keys = new long[numbers.length];
+        double[][] rows = new double[numbers.length][share.dataset().width()];
+        IntStream.range(0, numbers.length).parallel().forEach(line -> {
+            Borrower borrower = share.lends() ? book.borrower(numbers[line]) : book.person(numbers[line]);
             keys[line] = borrower.key();
             share.dataset().fill(borrower, rows[line]);
         });
-        for (int line = 0; line < lines; line++) {
-            chunk.vector(0).setLong(line, keys[line]);
+        int next = 0;
+        if (hasKeys()) {
+            DuckDBWritableVector values = chunk.vector(next++);
+            IntStream.range(0, numbers.length).forEach(line -> values.setLong(line, keys[line]));
+        }
+        if (namesBorrowers()) {
+            DuckDBWritableVector values = chunk.vector(next++);
+            for (int line = 0; line < numbers.length; line++) {
+                values.setString(line, Keys.idOf(share.lends() ? book.keys().personOf(numbers[line]) : numbers[line]));
+            }
         }
         for (int column = 0; column < share.dataset().width(); column++) {
-            DuckDBWritableVector values = chunk.vector(column + 1);
-            for (int line = 0; line < lines; line++) {
+            DuckDBWritableVector values = chunk.vector(next++);
+            for (int line = 0; line < numbers.length; line++) {
                 values.setDouble(line, rows[line][column]);
             }
         }
-        return lines;
+        return numbers.length;
+    }
+
+    private boolean hasKeys() {
+        return share.lends() || book.keys() == Keys.RANGES;
+    }
+
+    /** A lender's other datasets go with its loans by their keys. */
+    private boolean namesBorrowers() {
+        return book.keys() == Keys.REAL
+                && (!share.lends() || share.dataset().name().equals(LoanBook.LOANS));
     }
 }

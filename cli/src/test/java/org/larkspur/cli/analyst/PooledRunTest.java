@@ -35,6 +35,47 @@ class PooledRunTest {
     }
 
     @Test
+    void aPolicysLinksGiveALeftJoinOnTheBorrowers() throws IOException {
+        write("data/a/loans.csv", "key,borrower,x\n3,bo,1\n1,al,2\n");
+        write("data/b/loans.csv", "key,borrower,x\n20,cy,3\n40,al,4\n");
+        write("data/c/bureau.csv", "borrower,score\ndi,500\nal,600\nbo,700\n");
+        Path policy = write("policy.json", """
+                {"threshold": 50, "analysts": [], "datasets": [], "scripts": [], "masked_joins_with": [], "links": {"bureau": "loans"}}
+                """);
+        String join =
+                "Z = read('bureau'); write(cbind(read('loans'), replace(target=Z[, 'score'], pattern=NaN, replacement=-1), Z[, 'found']), 'j')";
+
+        run(join, "--policy", policy.toString()).succeeded();
+        assertThat(scratch.resolve("out/j.csv"))
+                .hasContent("2.0,600.0,1.0\n1.0,700.0,1.0\n3.0,-1.0,0.0\n4.0,600.0,1.0");
+
+        run(join, "--policy", policy.toString(), "--without", "a").succeeded();
+        assertThat(scratch.resolve("out/j.csv")).hasContent("3.0,-1.0,0.0\n4.0,600.0,1.0");
+    }
+
+    @Test
+    void aGeneratedBookWithRealKeysHasRepeatsMissesAndStrangers() throws IOException {
+        Path book = scratch.resolve("book");
+        Invocation.of("generate", "--rows", "2000", "--keys", "real", "--csv", "--out", book)
+                .succeeded();
+        Path script = write(
+                "s.dml",
+                "Z = read('bureau'); write(cbind(nrow(Z), mean(Z[, 'found']), sum(read('defaults') * 0 + Z[, 'found'])), 'n')");
+
+        Invocation.of("run", "--pooled", book, "--policy", "../examples/linked/policy.json", "--out", scratch, script)
+                .succeeded();
+
+        String[] found = Files.readString(scratch.resolve("n.csv")).split(",", -1);
+        assertThat(found[0]).isEqualTo("2000.0");
+        assertThat(Double.parseDouble(found[1])).isBetween(0.82, 0.88);
+        List<String> borrowers = Files.readAllLines(book.resolve("lender-01/loans.csv")).stream()
+                .map(line -> line.split(",", 3)[1])
+                .toList();
+        assertThat(borrowers.stream().distinct().count()).isBetween(420L, borrowers.size() - 40L);
+        assertThat(Files.readAllLines(book.resolve("partner-1/bureau.csv"))).hasSizeGreaterThan(2000);
+    }
+
+    @Test
     void printsWhatTheScriptPrintsAndNothingElse() throws IOException {
         assertThat(run("print($word + ($n + 1))", "word=\"7\"", "n=2")
                         .succeeded()

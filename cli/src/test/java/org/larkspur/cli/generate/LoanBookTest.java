@@ -30,7 +30,7 @@ class LoanBookTest {
     @ParameterizedTest
     @EnumSource
     void theSitesFilesHoldExactlyThePooledMatricesInKeyOrder(FileFormat format) throws Exception {
-        LoanBook book = new LoanBook(1_234, 7);
+        LoanBook book = new LoanBook(1_234, 7, Keys.RANGES);
         new DataFolder(book, format).write(folder.resolve("sites"));
         PooledCopy.slice(book, 1, 1).write(folder);
 
@@ -42,7 +42,7 @@ class LoanBookTest {
 
     @Test
     void slicesAndTheRowsForAStoreAreThePooledMatrixToo() throws Exception {
-        LoanBook book = new LoanBook(9_001, 7);
+        LoanBook book = new LoanBook(9_001, 7, Keys.RANGES);
         DoubleBuffer sliced = DoubleBuffer.allocate(9_001 * 400);
         for (int slice = 1; slice <= 3; slice++) {
             PooledCopy.slice(book, slice, 3).write(folder);
@@ -61,9 +61,9 @@ class LoanBookTest {
 
     @Test
     void theSeedDecidesTheData() {
-        assertThat(loan(new LoanBook(1_000, 1), 500))
-                .isEqualTo(loan(new LoanBook(1_000, 1), 500))
-                .isNotEqualTo(loan(new LoanBook(1_000, 2), 500));
+        assertThat(loan(new LoanBook(1_000, 1, Keys.RANGES), 500))
+                .isEqualTo(loan(new LoanBook(1_000, 1, Keys.RANGES), 500))
+                .isNotEqualTo(loan(new LoanBook(1_000, 2, Keys.RANGES), 500));
     }
 
     @Test
@@ -77,7 +77,7 @@ class LoanBookTest {
     @ParameterizedTest
     @ValueSource(longs = {100_000, 2_100_000})
     void atTheSmallestLenderRareCategoriesPassTheGateAloneButNotTogether(long rows) {
-        LoanBook book = new LoanBook(rows, 1);
+        LoanBook book = new LoanBook(rows, 1, Keys.RANGES);
         int channel = 0;
         int collateral = 0;
         int both = 0;
@@ -96,7 +96,7 @@ class LoanBookTest {
 
     @Test
     void aTapeHasShortDecimalsGapsHeavyTailsRareFlagsAndFewDefaultsEvenAtTheSmallestLender() {
-        LoanBook book = new LoanBook(Book.TAPE, 500_000, 1, 0);
+        LoanBook book = new LoanBook(Book.TAPE, 500_000, 1, 0, Keys.RANGES);
         List<double[]> loans = LongStream.range(495_000, 500_000)
                 .mapToObj(row -> loan(book, row))
                 .toList();

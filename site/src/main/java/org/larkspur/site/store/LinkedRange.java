@@ -31,7 +31,6 @@ import org.larkspur.site.store.Publication.Part;
  * </ul>
  */
 record LinkedRange(StoreSettings settings, TableDirectory directory, TableImporter importer, LinkFolder folder) {
-    private static final Column FOUND = new Column("found", Column.Kind.BOOLEAN, List.of());
     private static final Schema LIST = Schema.numeric(List.of("rows", "cells"));
 
     /** A range's keys are its positions, above a number that tells one lender's from another's. */
@@ -61,7 +60,7 @@ record LinkedRange(StoreSettings settings, TableDirectory directory, TableImport
         List<Column> visible = BorrowerColumns.without(stored).columns();
         return BorrowerColumns.areIn(stored)
                 && visible.size() > 1
-                && visible.getLast().equals(FOUND);
+                && visible.getLast().equals(Linking.FOUND);
     }
 
     /**
@@ -70,13 +69,13 @@ record LinkedRange(StoreSettings settings, TableDirectory directory, TableImport
      */
     List<Part> make(Part source, People.Lent lent, RowSource borrowers) throws IOException {
         Schema own = BorrowerColumns.without(directory.table(source.table()).schema());
-        if (own.names().contains(FOUND.name())) {
+        if (own.names().contains(Linking.FOUND.name())) {
             throw new ImportException(
                     "dataset '%s' has a column 'found', which linking adds. Rename it, or put it under 'skip'"
                             .formatted(source.dataset()));
         }
         List<Column> columns = new ArrayList<>(own.columns());
-        columns.add(FOUND);
+        columns.add(Linking.FOUND);
         Schema schema = BorrowerColumns.after(new Schema(columns));
         RowFile people = new RowFile(directory.newDraft().scratch(), LIST.size());
         Join join = new Join(source, own.size(), lent.lender());

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -36,6 +37,9 @@ public final class Linking {
     interface Publish {
         void the(Tables tables) throws IOException;
     }
+
+    /** The last column of a linked dataset. */
+    public static final Column FOUND = new Column("found", Column.Kind.BOOLEAN, List.of());
 
     private final Publisher publisher;
     private final StoreSettings settings;
