@@ -21,7 +21,7 @@ ROT_SECONDS = 10
 SECONDS_TO_BE_SEEN = 0.5  # for every descent to be asked how far it has got
 ANSWER_SECONDS = 3  # for a site to answer all the open steps
 DEALER = "dealer-1"
-PASSES_BEFORE_A_FAULT = 3
+PASSES_BEFORE_A_FAULT = 2
 WITNESS_SECONDS = 3  # for its peers to hear that a coordinator has moved on since its backup
 
 
@@ -258,19 +258,19 @@ def joins(stage: Stage) -> None:
 
 
 def joined_fits(stage: Stage) -> None:
-    """Two joined logits are fitted while a lender publishes, and it, the partner, the dealer and the leader are each killed."""
+    """One joined logit outlasts the deaths of a lender and the dealer. The next outlasts those of the partner and the leader."""
     saboteur, lender = stage.saboteur, stage.book.publishers[0]
-    for n, node in enumerate((lender, stage.book.size.partners[0], DEALER, None)):
-        orders = [stage.analysts.place(JoinedFit("bureau", 1 + 4 * n + 2 * each)) for each in range(2)]
-        stage.await_masked_rows(orders[0], "joined sum")
-        if node == lender:
-            saboteur.publish(lender)
-        stage.await_further_round_trips(orders[0], PASSES_BEFORE_A_FAULT, stage.book.size.patience)
-        fault = saboteur.strike("kill", node or saboteur.leader())
-        if orders[0].ending:
-            raise Inconclusive(f"{orders[0]} had ended before {fault.node} was killed")
-        hold(stage, fault, 0)
-        stage.await_end(orders)
+    saboteur.publish(lender)
+    for first, nodes in ((1, (lender, DEALER)), (3, (stage.book.size.partners[0], None))):
+        order = stage.analysts.place(JoinedFit("bureau", first))
+        stage.await_masked_rows(order, "joined sum")
+        for node in nodes:
+            stage.await_further_round_trips(order, PASSES_BEFORE_A_FAULT, stage.book.size.patience)
+            fault = saboteur.strike("kill", node or saboteur.leader())
+            if order.ending:
+                raise Inconclusive(f"{order} had ended before {fault.node} was killed")
+            hold(stage, fault, 0)
+        stage.await_end([order])
 
 
 def workers_lost(stage: Stage) -> None:

@@ -107,7 +107,9 @@ class Trial:
 
         def audit(site: str):
             archive = ("--archive", record.archives[site]) if site in record.archives else ()
-            return larkspur("audit", record.logs[site], *archive, "--anchor", file, check=False)
+            # No coordinator hears from a dealer.
+            anchor = () if site in record.dealers else ("--anchor", file)
+            return larkspur("audit", record.logs[site], *archive, *anchor, check=False)
 
         with ThreadPoolExecutor(4) as auditors:
             audits = auditors.map(audit, record.logs)
