@@ -182,7 +182,6 @@ def test_a_lenders_analysts_bind_its_range_while_it_is_down_and_the_partner_rest
     eventually(lambda: not _denial(client), 60, "the old terms")
 
 
-@known_issue("J3: a joined logit cannot be certified on a cohort of hundreds", symptom="nearly all the variation")
 def test_a_joined_logit_runs_on_a_fifth_of_the_rows(client):
     model = larkspur.LogisticRegression(penalty=None, client=client)
     refusal = _refusal(model, "bad", ["amount", "bureau.s0"], where='term == "long"')

@@ -52,16 +52,17 @@ final class Comparison {
     }
 
     /**
-     * This site's share of a bit for each count: whether it is above zero and under its bound. Call it once, since the
+     * This site's share of a bit for each count: whether it reaches its floor and is under its bound. Call it once, since the
      * triples are then used up.
      *
      * @param shares add up to the counts, modulo 2^64
+     * @param floors 0 or 1
      * @param bounds from 1 to one more than the rows
      */
-    Bits fallingShort(long[] shares, long[] bounds) throws IOException, InterruptedException {
+    Bits fallingShort(long[] shares, long[] floors, long[] bounds) throws IOException, InterruptedException {
         long[] lessBound = less(shares, at -> bounds[at]);
-        long[] lessOne = less(shares, _ -> 1);
-        IntFunction<Bits> own = bit -> Bits.join(List.of(Bits.slice(lessBound, bit), Bits.slice(lessOne, bit)));
+        long[] lessFloor = less(shares, at -> floors[at]);
+        IntFunction<Bits> own = bit -> Bits.join(List.of(Bits.slice(lessBound, bit), Bits.slice(lessFloor, bit)));
         Bits carry = Bits.zeros(b.words() / valueBits);
         for (int bit = 0; bit < valueBits; bit++) {
             // The next carry is carry ^ ((caller's ^ carry) & (host's ^ carry)).

@@ -90,7 +90,8 @@ final class SecretCount {
         long[] shares = doubts.pairs().stream()
                 .mapToLong(pair -> overlaps.get(pair.row(), pair.col()).longValue())
                 .toArray();
-        Bits few = new Comparison(peer, order, supplies.triples(), secret).fallingShort(shares, doubts.leastShared());
+        Bits few = new Comparison(peer, order, supplies.triples(), secret)
+                .fallingShort(shares, doubts.leastRefused(), doubts.leastShared());
         peer.confirm(few.toBytes(), Refusal.FEW_SHARED_ROWS);
     }
 

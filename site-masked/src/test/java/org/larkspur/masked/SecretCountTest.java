@@ -284,6 +284,22 @@ class SecretCountTest {
         assertThat(cellOf(attempt(Optional.empty()), 1, 2)).isEqualTo(1000);
     }
 
+    /** In the worst order the cohort would have the tenth of the rows that are nearly 0. */
+    @Test
+    void aNarrowCohortMeetsALongTailIfItHasEnoughOfTheLargeValues() throws Exception {
+        lender.bring(ONE, ONE, between(1000, 1300));
+        RowExpr tail = zip(DENSE, BinaryOp.POWER, 8);
+        partner.bring(tail, ONE);
+        assertThat(cellOf(build(), 1, 1)).isEqualTo(300);
+
+        RowExpr dust = zip(between(1002, 1300), BinaryOp.MULTIPLY, 1 - 1e-9);
+        partner.bring(tail.zip(BinaryOp.MULTIPLY, ONE.zip(BinaryOp.SUBTRACT, dust)), ONE);
+        assertRefused(Refusal.FEW_SHARED_ROWS);
+
+        lender.bring(ONE, ONE, between(1002, 1300));
+        assertRefused(Refusal.FEW_SHARED_ROWS);
+    }
+
     /** Two hundred and more pairs, so several words of each bit. One category is then made to begin a row early. */
     @Test
     void twoOneHotBlocksMeetUnlessOnePairIsRare() throws Exception {

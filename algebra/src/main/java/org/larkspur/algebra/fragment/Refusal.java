@@ -64,7 +64,7 @@ public enum Refusal implements Answer {
             "Leave out one side's sparse or heavy-tailed columns, merge rare categories, or widen the cohort."),
     FEW_SHARED_ROWS(
             ErrorCode.TOO_FEW_ROWS,
-            "a filter or sparse column of this masked product takes, or leaves out, too few rows of one at the other site",
+            "a filter or sparse column of this masked product takes, or leaves out, too few rows of one at the other site, or too few of its large values",
             "Merge rare categories, or choose filters that differ in at least 50 rows, or none, at every lender."),
     UNCERTIFIED_SUM(
             ErrorCode.TOO_FEW_ROWS,

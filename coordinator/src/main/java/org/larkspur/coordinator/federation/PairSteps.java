@@ -42,6 +42,10 @@ final class PairSteps {
         Wire.Deal to(Pairing.Party party, Wire.Stamp stamp);
     }
 
+    /** These are about the rows that the two sites share. A job can do without those by leaving out the caller, and not the host. */
+    private static final Set<Refusal> OF_THE_PAIR =
+            Set.of(Refusal.UNCERTIFIED_CELL, Refusal.UNCERTIFIED_SUM, Refusal.FEW_SHARED_ROWS);
+
     record Refused(SiteId site, Refusal refusal) {}
 
     /** The two sites' replies under one stamp. */
@@ -50,7 +54,11 @@ final class PairSteps {
         Optional<Refused> refusal() {
             return outcomes.entrySet().stream()
                     .flatMap(reply -> reply.getValue() instanceof SiteReply.Refused(Refusal refusal)
-                            ? Stream.of(new Refused(reply.getKey(), refusal))
+                            ? Stream.of(new Refused(
+                                    OF_THE_PAIR.contains(refusal)
+                                            ? pairing.caller().site()
+                                            : reply.getKey(),
+                                    refusal))
                             : Stream.empty())
                     .findFirst();
         }

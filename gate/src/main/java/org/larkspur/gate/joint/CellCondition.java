@@ -10,7 +10,7 @@ import org.larkspur.protocol.PeerWire.Outline;
 final class CellCondition {
     static final byte NONE = 0;
 
-    /** The columns surely share rows, and no number of them would rule out that a few dominate. */
+    /** The columns surely share rows, and no number of them would rule out that a few dominate. A {@link BulkOverlap} may. */
     static final byte HOPELESS = 100;
 
     static final byte NO_SHARED_ROWS = 101;

@@ -122,7 +122,8 @@ final class ColumnSurvey {
         return bound / unit();
     }
 
-    private double unit() {
+    /** The least power of two that no row exceeds. */
+    double unit() {
         return Math.scalb(1.0, Math.getExponent(Math.nextDown(peak)) + 1);
     }
 

@@ -149,7 +149,16 @@ public final class JointGate {
         UncertainOverlaps doubts = new UncertainOverlaps();
         for (int cell = 0; cell < conditions.length; cell++) {
             if (conditions[cell] == CellCondition.HOPELESS) {
-                throw Declined.because(Refusal.UNCERTIFIED_CELL);
+                BulkOverlap bulk = BulkOverlap.of(
+                                callers.getColumns(callerColumn(cell)),
+                                hosts.getColumns(hostColumn(cell)),
+                                rules,
+                                shape.rows())
+                        .orElseThrow(() -> Declined.because(Refusal.UNCERTIFIED_CELL));
+                doubts.addMustMeet(
+                        Survey.setReaching(callers, callerColumn(cell), bulk.callerStep()),
+                        Survey.setReaching(hosts, hostColumn(cell), bulk.hostStep()),
+                        bulk.leastShared());
             } else if (conditions[cell] != CellCondition.NONE) {
                 doubts.add(
                         callers.getColumns(callerColumn(cell)).getSupport(),

@@ -2,6 +2,7 @@ package org.larkspur.gate.joint;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.gate.Declined;
@@ -62,8 +63,18 @@ final class Survey {
         return aspects;
     }
 
+    /** Those of the outline, and then for each of its columns the rows that reach each step, as {@link #setReaching} numbers them. */
     List<RowSubset> sets() {
-        return sets.distinct();
+        Stream<RowSubset> steps = aspects.judged()
+                .boxed()
+                .flatMap(cell -> IntStream.range(0, MagnitudeBound.OUTLINE_STEPS)
+                        .mapToObj(step -> RowSubset.reaching(
+                                aspects, cell, Math.scalb(columns.get(cell).unit(), -step))));
+        return Stream.concat(sets.distinct().stream(), steps).toList();
+    }
+
+    static int setReaching(PeerWire.Outline outline, int column, int step) {
+        return outline.getSetsCount() + column * MagnitudeBound.OUTLINE_STEPS + step;
     }
 
     /** What the peer is shown. */

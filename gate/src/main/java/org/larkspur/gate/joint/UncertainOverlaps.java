@@ -1,5 +1,6 @@
 package org.larkspur.gate.joint;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,13 @@ public final class UncertainOverlaps {
     private final Map<Integer, Integer> rows = new LinkedHashMap<>();
     private final Map<Integer, Integer> cols = new LinkedHashMap<>();
     private final Map<Pair, Long> leastShared = new LinkedHashMap<>();
+    private final Set<Pair> mustMeet = new HashSet<>();
+
+    /** The same for sets that may not even share no rows. */
+    void addMustMeet(int callerSet, int hostSet, long least) {
+        add(callerSet, hostSet, least);
+        mustMeet.add(new Pair(rows.get(callerSet), cols.get(hostSet)));
+    }
 
     /** @throws Declined if there are more than a count can settle */
     void add(int callerSet, int hostSet, long least) {
@@ -47,6 +55,13 @@ public final class UncertainOverlaps {
 
     public Set<Pair> pairs() {
         return leastShared.keySet();
+    }
+
+    /** In the order of the pairs: the least count that is too few, which is 1 if the sets need not meet. */
+    public long[] leastRefused() {
+        return pairs().stream()
+                .mapToLong(pair -> mustMeet.contains(pair) ? 0 : 1)
+                .toArray();
     }
 
     /** In the order of the pairs. */
