@@ -1033,3 +1033,5 @@ One entry for each bug, under its id.
 - [6700](6700-J1-J2-a-lenders-terms-and-filled-cells.md) A lender's terms bind its range, and filled cells hide nobody
 - [6701](6701-validating-a-joined-score.md) Validating a joined score by waves, and not by a histogram
 - [6000](6000-a-harder-yardstick.md) A harder yardstick, and each job's own caps
+- [6600](6600-attacking-declared-outcomes.md) Declared outcomes, attacked before they were built
+- [6601](6601-leaving-out-lenders-that-cannot-answer.md) Leaving out the lenders that cannot answer

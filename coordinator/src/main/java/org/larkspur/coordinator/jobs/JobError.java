@@ -1,11 +1,9 @@
 package org.larkspur.coordinator.jobs;
 
-import java.util.Set;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.RefusalDetail;
 import org.larkspur.algebra.Submission;
-import org.larkspur.algebra.fragment.Refusal;
 
 /** The {@code error} object of the API. */
 public record JobError(String code, String message, Integer line, String hint, RefusalDetail refusal) {
@@ -29,16 +27,11 @@ public record JobError(String code, String message, Integer line, String hint, R
                 e.refusal().orElse(null));
     }
 
-    /** Leaving out the site that refused would not help. It may be the partner whose columns the job is for. */
-    private static final Set<String> NOT_ABOUT_ITS_SITE =
-            Set.of(Refusal.FEW_LENDERS.name(), Refusal.FEW_RANGES.name(), Refusal.RANGE_NOT_ADMITTED.name());
-
-    /** These refusals are about one site's rows or terms, and the others may have no objection. */
+    /** The hint of a refusal about keys says for itself whom to leave out. */
     private static String hintOf(LarkspurException e) {
         return e.refusal()
-                .filter(_ -> e.code() == ErrorCode.TOO_FEW_ROWS || e.code() == ErrorCode.POLICY_DENIED)
-                .filter(refusal -> !NOT_ABOUT_ITS_SITE.contains(refusal.rule()))
-                .map(refusal -> e.hint() + " " + Submission.howToLeaveOut(refusal.site()))
+                .filter(refusal -> refusal.canLeaveOut() && e.code() != ErrorCode.KEY_MISMATCH)
+                .map(refusal -> e.hint() + " " + Submission.howToLeaveOut(refusal.allSites()))
                 .orElse(e.hint());
     }
 
