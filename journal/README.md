@@ -1035,3 +1035,5 @@ One entry for each bug, under its id.
 - [6000](6000-a-harder-yardstick.md) A harder yardstick, and each job's own caps
 - [6600](6600-attacking-declared-outcomes.md) Declared outcomes, attacked before they were built
 - [6601](6601-leaving-out-lenders-that-cannot-answer.md) Leaving out the lenders that cannot answer
+- [6702](6702-J3-counting-a-cohorts-large-values.md) Counting a cohort's large values in secret, and why a joined logit is still refused
+- [6703](6703-real-keys-and-faults-for-joined-fits.md) Real keys in the generator, and joined fits under the promise checker

@@ -182,6 +182,14 @@ def test_a_lenders_analysts_bind_its_range_while_it_is_down_and_the_partner_rest
     eventually(lambda: not _denial(client), 60, "the old terms")
 
 
+def test_a_joined_ridge_runs_on_a_fifth_of_the_rows(client):
+    model = larkspur.Ridge(client=client).fit("loans", "margin", ["amount", "bureau.s0"], where='term == "long"')
+
+    cohort = JOINED.fillna({"s0": JOINED.s0.mean()})[JOINED.term == "long"]
+    assert_allclose(model.coef_, Ridge().fit(cohort[["amount", "s0"]], cohort.margin).coef_, rtol=1e-9)
+
+
+@known_issue("J3: a joined logit cannot be certified on a cohort of hundreds", symptom="a cell of this gradient")
 def test_a_joined_logit_runs_on_a_fifth_of_the_rows(client):
     model = larkspur.LogisticRegression(penalty=None, client=client)
     refusal = _refusal(model, "bad", ["amount", "bureau.s0"], where='term == "long"')
