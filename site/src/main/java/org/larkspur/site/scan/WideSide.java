@@ -3,7 +3,6 @@ package org.larkspur.site.scan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PanelColumns;
@@ -30,10 +29,10 @@ sealed interface WideSide {
         }
     }
 
-    default Optional<DerivedTable> derivedTable() {
-        return this instanceof Folded(FoldedView view) && view.source() instanceof DerivedTable table
-                ? Optional.of(table)
-                : Optional.empty();
+    default List<PreparedTable> preparedTables() {
+        return this instanceof Folded(FoldedView view) && view.source() instanceof PreparedTable table
+                ? List.of(table)
+                : List.of();
     }
 
     record Folded(FoldedView view) implements WideSide {
