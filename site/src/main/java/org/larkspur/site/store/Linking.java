@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -37,6 +38,9 @@ public final class Linking {
         void the(Tables tables) throws IOException;
     }
 
+    /** The last column of a linked dataset. */
+    public static final Column FOUND = new Column("found", Column.Kind.BOOLEAN, List.of());
+
     private final Publisher publisher;
     private final StoreSettings settings;
     private final TableDirectory directory;
@@ -45,6 +49,7 @@ public final class Linking {
     private final Runnable announce;
     private final LinkFolder folder;
     private final LinkedRange ranges;
+    private final LendersTerms terms;
     private final Set<LinkTerms.Failure> failures = ConcurrentHashMap.newKeySet();
 
     Linking(Publisher publisher, TableImporter importer, Versions versions, Publish publish, Runnable announce) {
@@ -56,6 +61,11 @@ public final class Linking {
         this.announce = announce;
         this.folder = new LinkFolder(settings, directory);
         this.ranges = new LinkedRange(settings, directory, importer, folder);
+        this.terms = new LendersTerms(settings.archiveFolder().resolve("lenders-terms"));
+    }
+
+    public LendersTerms terms() {
+        return terms;
     }
 
     public LinkFolder folder() {
