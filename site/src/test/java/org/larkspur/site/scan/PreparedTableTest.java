@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +24,8 @@ import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.PathPoints;
+import org.larkspur.algebra.fragment.PathTerms;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
@@ -228,6 +231,39 @@ class PreparedTableTest {
                         curvesOf(logarithms(X.zip(BinaryOp.MIN, row(COLS, 1, 2))))
                                 .getFirst(),
                         curvesOf(imputed(X)).getFirst());
+    }
+
+    /** Some are wider than a strip of a path's batch. */
+    @Test
+    void randomDesignsAreSummedMultipliedAndDescendedOn() {
+        open((_, col) -> usualCell(col));
+        for (int trial = 0; trial < 16; trial++) {
+            RowExpr design = RowExpr.concat(Stream.generate(this::randomPart)
+                    .limit(trial % 8 == 0 ? 24 : 1 + random.nextInt(4))
+                    .toList());
+            Cohort cohort = random.nextBoolean() ? EVERYONE : where(Y);
+            PathPoints points = new PathPoints(table(design.cols(), 3, (_, _) -> random.nextDouble(-0.02, 0.02)));
+            lender.assertAnswers(new Fragment.Sums(cohort, design));
+            lender.assertAnswers(new Fragment.Sums(cohort, zip(design, BinaryOp.POWER, 2)));
+            lender.assertAnswers(gradient(cohort, design));
+            lender.assertAnswers(new Fragment.LogisticPath(
+                    cohort, design, Y, RowExpr.ONE, RowExpr.constant(0), points, PathTerms.GRADIENTS));
+        }
+    }
+
+    private RowExpr randomPart() {
+        RowExpr x = X.select(random.ints(1 + random.nextInt(50), 0, COLS).toArray());
+        RowExpr part = switch (random.nextInt(8)) {
+            case 0 -> row(1 + random.nextInt(9), 1, 2);
+            case 1 -> x.map(UnaryOp.IS_NAN);
+            case 2 -> logarithms(x.zip(BinaryOp.MIN, row(x.cols(), 1, 2)));
+            case 3 -> imputed(zip(x, BinaryOp.ADD, 7).map(UnaryOp.SQRT));
+            case 4 -> clipped(imputed(standardized(x)));
+            case 5 -> imputed(x.zip(BinaryOp.MULTIPLY, X.select(0)));
+            case 6 -> X.select(COLS - 1);
+            default -> meanFilled(x);
+        };
+        return random.nextBoolean() ? standardized(part) : part;
     }
 
     private static List<RowFormula> curvesOf(RowExpr design) {
