@@ -1,6 +1,7 @@
 package org.larkspur.planner.linear;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -113,9 +114,11 @@ final class Contraction {
             int number = b;
             Block block = blocks.get(b);
             LinearColumn[] first = block.first();
+            BitSet firstsAbsent = absentAmong(first);
+            BitSet secondsAbsent = absentAmong(block.second());
             GramTable.CellSink sink = (i, j, value, pivots, fractional) -> {
                 int at = cellOf(block, i, j);
-                products[at] += rounding.isExact() || isAbsent(first[i]) || isAbsent(block.second()[j]) ? 0 : 1;
+                products[at] += rounding.isExact() || firstsAbsent.get(i) || secondsAbsent.get(j) ? 0 : 1;
                 hasTerms[at] |= value != 0 && !SafeRange.cancels(value, pivots);
                 cells[at] += fractional && value == Math.rint(value) ? rounding.disturb(value, Math.abs(value)) : value;
                 inexact[at] += pivots + (isSurelyWhole(value, Math.abs(value)) ? 0 : Math.abs(value));
@@ -125,6 +128,10 @@ final class Contraction {
                 continue;
             }
             GramTable table = unpatched.next();
+            if ((part == Part.WHOLE || first.length == 1) && table.surelyLacksACellBetween(first, block.second())) {
+                Arrays.fill(cells, Double.NaN);
+                return cells;
+            }
             boolean notesZeros = !rounding.isExact() || canBeCounted.test(block.needs());
             RowSizes.Size[] firsts = notesZeros ? table.sizesOf(first, true) : null;
             RowSizes.Size[] seconds = notesZeros ? table.sizesOf(block.second(), false) : null;
@@ -224,8 +231,12 @@ final class Contraction {
                         && balanced < Math.min(LARGEST_EXACT, HARMLESS_BALANCE * Math.max(1, Math.abs(cell))));
     }
 
-    private static boolean isAbsent(LinearColumn line) {
-        return line.slopes() == 0 && line.level() == 0;
+    private static BitSet absentAmong(LinearColumn[] lines) {
+        BitSet absent = new BitSet();
+        for (int i = 0; i < lines.length; i++) {
+            absent.set(i, lines[i].slopes() == 0 && lines[i].level() == 0);
+        }
+        return absent;
     }
 
     /** A line of each side of a block. */

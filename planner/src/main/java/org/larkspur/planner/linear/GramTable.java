@@ -18,7 +18,12 @@ public final class GramTable {
     /** For a line of fewer columns, reading half the table saves nothing. */
     private static final int FEWEST_FOR_A_TRIANGLE = 64;
 
+    private static final int MOST_GAPS_NOTED = 64;
+
     private final double[] cells;
+
+    /** Some of the cells that are withheld or out of range, once they have been looked for. */
+    private int[] gaps;
 
     private final BalancedCells balanced;
     private final int width;
@@ -107,6 +112,34 @@ public final class GramTable {
             }
         }
         return usable;
+    }
+
+    /** A solver asks in each turn for a product that a withheld cell spoils. This tells so without reading the table. */
+    boolean surelyLacksACellBetween(LinearColumn[] first, LinearColumn[] second) {
+        if (gaps == null) {
+            gaps = IntStream.range(0, cells.length)
+                    .filter(at -> Double.isNaN(cells[at]))
+                    .limit(MOST_GAPS_NOTED)
+                    .toArray();
+        }
+        if (gaps.length == 0) {
+            return false;
+        }
+        BitSet rows = placesOf(first, left);
+        BitSet cols = placesOf(second, right);
+        return Arrays.stream(gaps).anyMatch(at -> rows.get(at / width) && cols.get(at % width));
+    }
+
+    private static BitSet placesOf(LinearColumn[] lines, TableSide side) {
+        BitSet places = new BitSet();
+        for (LinearColumn line : lines) {
+            for (int e = 0; e < line.index().length; e++) {
+                if (line.coef()[e] != 0) {
+                    places.set(side.position()[line.index()[e]]);
+                }
+            }
+        }
+        return places;
     }
 
     interface CellSink {

@@ -4,15 +4,18 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.SafeRange;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.dense.Products;
 import org.larkspur.planner.rewrite.RowMemo;
 import org.larkspur.planner.rewrite.RowTraits;
@@ -83,7 +86,8 @@ public final class Patch {
     /** Whether the last step loses over a digit of the cells on the diagonal. A kept X'X may have lost five already. */
     boolean cancelsAgain(Matrix value) {
         return fragment instanceof Fragment.KeptGramProduct
-                && trace(Products.magnitudes(wide.factor().transpose(), value)) > 10 * Math.abs(trace(cells(value)));
+                && trace(Cellwise.map(UnaryOp.SQRT, wide.linesOn(value, x -> x * x)))
+                        > 10 * Math.abs(trace(cells(value)));
     }
 
     private static double trace(Matrix square) {
@@ -94,9 +98,8 @@ public final class Patch {
 
     /** Each first line times each second line, given the fragment's value. */
     Matrix cells(Matrix value) {
-        Matrix cells = Products.times(
-                wide.factor().transpose(),
-                afterwards.map(factor -> Products.times(value, factor)).orElse(value));
+        Matrix cells = wide.linesOn(
+                afterwards.map(factor -> Products.times(value, factor)).orElse(value), x -> x);
         return firstIsWide ? cells : cells.transpose();
     }
 
@@ -121,17 +124,43 @@ public final class Patch {
             return new Side(columnsOf(atom, used, shifts), lines, used, shifts);
         }
 
-        /** Made only on demand: the wide side's is as large as a table, and a rehearsal never needs it. */
+        /**
+         * The factor's transpose times the value, with each term mapped. The wide side's factor would be as large as a table, and
+         * nearly all zeros.
+         */
+        Matrix linesOn(Matrix value, DoubleUnaryOperator ofTerm) {
+            int cols = value.cols();
+            double[] cells = new double[lines.length * cols];
+            for (int j = 0; j < lines.length; j++) {
+                LinearColumn line = lines[j];
+                for (int e = 0; e <= line.index().length; e++) {
+                    boolean isOne = e == line.index().length;
+                    int row = isOne ? used.length : Arrays.binarySearch(used, line.index()[e]);
+                    double coefficient = isOne ? offsetOf(line) : line.coef()[e];
+                    for (int col = 0; col < cols; col++) {
+                        cells[j * cols + col] += ofTerm.applyAsDouble(coefficient * value.get(row, col));
+                    }
+                }
+            }
+            return new Matrix(lines.length, cols, cells);
+        }
+
+        private double offsetOf(LinearColumn line) {
+            double offset = line.offset();
+            for (int e = 0; e < line.index().length; e++) {
+                offset += line.coef()[e] * (shifts[line.index()[e]] - line.shift()[e]);
+            }
+            return offset;
+        }
+
         Matrix factor() {
             double[] factor = new double[(used.length + 1) * lines.length];
             for (int j = 0; j < lines.length; j++) {
                 LinearColumn line = lines[j];
-                double offset = line.offset();
                 for (int e = 0; e < line.index().length; e++) {
                     factor[Arrays.binarySearch(used, line.index()[e]) * lines.length + j] += line.coef()[e];
-                    offset += line.coef()[e] * (shifts[line.index()[e]] - line.shift()[e]);
                 }
-                factor[used.length * lines.length + j] = offset;
+                factor[used.length * lines.length + j] = offsetOf(line);
             }
             return new Matrix(used.length + 1, lines.length, factor);
         }
