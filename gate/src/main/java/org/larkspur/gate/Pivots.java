@@ -1,6 +1,7 @@
 package org.larkspur.gate;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
@@ -64,9 +65,11 @@ public final class Pivots {
 
     /** Whether some column was summed so far from its mean that digits were lost. */
     public static boolean misplaced(MomentSide side) {
-        return IntStream.range(0, side.ones())
-                .anyMatch(col ->
-                        hasMean(side, col) && Math.abs(side.offset(col)) > TOLERABLE_DEVIATIONS * deviation(side, col));
+        return IntStream.range(0, side.ones()).anyMatch(col -> misplaced(side, col));
+    }
+
+    private static boolean misplaced(MomentSide side, int col) {
+        return hasMean(side, col) && Math.abs(side.offset(col)) > TOLERABLE_DEVIATIONS * deviation(side, col);
     }
 
     /**
@@ -75,18 +78,10 @@ public final class Pivots {
      * loss, whose size is that of a guessed pivot. It only knows of the loss in adding terms of random signs.
      */
     public static boolean moveCancels(MomentSums sums) {
-        double[] left = fitted(sums.left());
-        double[] right = fitted(sums.right());
-        double[] leftSizes = MomentSizes.ofColumns(sums.left(), left);
-        double[] rightSizes = MomentSizes.ofColumns(sums.right(), right);
-        for (int i = 0; i < leftSizes.length; i++) {
-            for (int j = 0; j < rightSizes.length; j++) {
-                double added = sums.addedByMove(i, left[i], j, right[j]);
-                double kept = Math.abs(sums.about(i, left[i], j, right[j]));
-                boolean cancels = (left[i] == 0 && right[j] == 0 && sums.oneSigned(i, j))
-                        ? kept < LEAST_KEPT_OF_ONE_SIGN * added
-                        : kept < ReleaseGate.CANCELLED * added && added > leftSizes[i] * rightSizes[j];
-                if (cancels) {
+        Move move = new Move(sums);
+        for (int i = 0; i <= sums.left().ones(); i++) {
+            for (int j = sums.symmetric() ? i : 0; j <= sums.right().ones(); j++) {
+                if (move.cancels(i, j, 0)) {
                     return true;
                 }
             }
@@ -94,17 +89,75 @@ public final class Pivots {
         return false;
     }
 
+    /**
+     * For a symmetric table that was put together from other sums: some columns that hold all the cells which have lost digits in
+     * that, or would in the move.
+     *
+     * @param added for each cell, the size of the terms that were added to it
+     */
+    public static int[] cancellingColumns(MomentSums sums, double[] added) {
+        Move move = new Move(sums);
+        int width = sums.cells().cols();
+        BitSet[] partners = new BitSet[width];
+        Arrays.setAll(partners, _ -> new BitSet());
+        for (int i = 0; i < width; i++) {
+            for (int j = i; j < width; j++) {
+                boolean losesSquares = i == j
+                        && (misplaced(sums.left(), i)
+                                || sums.cells().get(i, i) < LEAST_KEPT_OF_ONE_SIGN * added[i * width + i]);
+                if (losesSquares || move.cancels(i, j, added[i * width + j])) {
+                    partners[i].set(j);
+                    partners[j].set(i);
+                }
+            }
+        }
+        BitSet chosen = new BitSet();
+        for (int i = 0; i < width - 1; i++) {
+            for (int j = partners[i].nextSetBit(i); j >= 0; j = partners[i].nextSetBit(j + 1)) {
+                if (!chosen.get(i) && !chosen.get(j)) {
+                    chosen.set(j < width - 1 && partners[j].cardinality() > partners[i].cardinality() ? j : i);
+                }
+            }
+        }
+        return chosen.stream().toArray();
+    }
+
+    /** The move of a table to its fitted pivots. */
+    private static final class Move {
+        private final MomentSums sums;
+        private final double[] left;
+        private final double[] right;
+        private final double[] leftSizes;
+        private final double[] rightSizes;
+
+        Move(MomentSums sums) {
+            this.sums = sums;
+            left = fitted(sums.left());
+            right = fitted(sums.right());
+            leftSizes = MomentSizes.ofColumns(sums.left(), left);
+            rightSizes = MomentSizes.ofColumns(sums.right(), right);
+        }
+
+        boolean cancels(int i, int j, double addedBefore) {
+            double added = addedBefore + sums.addedByMove(i, left[i], j, right[j]);
+            double kept = Math.abs(sums.about(i, left[i], j, right[j]));
+            return (left[i] == 0 && right[j] == 0 && sums.oneSigned(i, j))
+                    ? kept < LEAST_KEPT_OF_ONE_SIGN * added
+                    : kept < ReleaseGate.CANCELLED * added && added > leftSizes[i] * rightSizes[j];
+        }
+    }
+
     /** For each column, zero or the roundest number within a deviation of its mean. */
     public static double[] fitted(MomentSide side) {
         double[] pivots = new double[side.pivots().length];
         for (int col = 0; col < side.ones(); col++) {
-            double mean = side.mean(col);
-            double deviation = deviation(side, col);
-            if (hasMean(side, col) && Math.abs(mean) > HARMLESS_DEVIATIONS * deviation) {
-                pivots[col] = roundest(mean, ROUNDING_DEVIATIONS * deviation);
-            }
+            pivots[col] = hasMean(side, col) ? fitted(side.mean(col), deviation(side, col)) : 0;
         }
         return pivots;
+    }
+
+    public static double fitted(double mean, double deviation) {
+        return Math.abs(mean) > HARMLESS_DEVIATIONS * deviation ? roundest(mean, ROUNDING_DEVIATIONS * deviation) : 0;
     }
 
     /** The table about its fitted pivots. */

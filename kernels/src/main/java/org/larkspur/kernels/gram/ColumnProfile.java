@@ -55,6 +55,14 @@ public final class ColumnProfile {
         }
     }
 
+    /** States what rows without weights would have shown of a column. */
+    public void set(int col, double least, double most, long nonZeroCells, double squaresAboutPivot) {
+        low[col] = least;
+        high[col] = most;
+        nonZero[col] = (double) nonZeroCells;
+        squares[col] = squaresAboutPivot;
+    }
+
     /** Adds what was seen on other rows. */
     public void merge(ColumnProfile other) {
         for (int col = 0; col < low.length; col++) {

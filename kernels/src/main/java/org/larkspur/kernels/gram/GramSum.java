@@ -41,6 +41,10 @@ public final class GramSum {
     }
 
     synchronized void take(double[] sums, int start) {
+        addCarefully(sums, total, error, start);
+    }
+
+    static void addCarefully(double[] sums, double[] total, double[] error, int start) {
         for (int i = 0; i < sums.length; i++) {
             double before = total[start + i];
             double after = before + sums[i];

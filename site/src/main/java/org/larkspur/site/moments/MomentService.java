@@ -72,6 +72,7 @@ public final class MomentService {
     private final SampleRows sampleRows = new SampleRows();
     private final TableOverlaps overlaps = new TableOverlaps();
     private final SharedBuilds<Key, KeptTable> tables;
+    private final SharedTables shared;
     private final SharedBuilds<Key, TableEvidence> evidence;
     private final SharedBuilds<Key, AuditSample> auditSamples;
 
@@ -87,6 +88,7 @@ public final class MomentService {
         this.evidence = new SharedBuilds<>(memory.tables, MOST_BYTES_OF_EVIDENCE, TableEvidence::bytes, () -> false);
         this.tables =
                 new SharedBuilds<>(memory.tables, memory.tables.limit(), KeptTable::bytes, evidence::dropsColdest);
+        this.shared = new SharedTables(scan, overlaps, memory, () -> evidence.dropsColdest() || tables.dropsColdest());
         this.auditSamples = new SharedBuilds<>(memory.auditSamples, AuditSample::bytes);
     }
 
@@ -246,7 +248,7 @@ public final class MomentService {
                 return KeptTable.refused(refusal);
             }
             TableBuilder builder = new TableBuilder(scan, overlaps, consumerOf(request, key), moments);
-            return queue.run(
+            Supplier<KeptTable> fromRows = () -> queue.run(
                     request.analyst(),
                     builder.bytes(),
                     jobs,
@@ -254,6 +256,18 @@ public final class MomentService {
                             unshifted.map(MomentTable.class::cast),
                             beginningOf(request, moments, key),
                             found -> keep(key, found)));
+            if (unshifted.isPresent() || beginningOf(request, moments, key).isPresent()) {
+                return fromRows.get();
+            }
+            return shared.serve(
+                    request,
+                    moments,
+                    origin -> origin.map(from -> queue.run(
+                                    request.analyst(),
+                                    builder.bytesToDerive(from),
+                                    jobs,
+                                    () -> builder.derive(from, found -> keep(key, found))))
+                            .orElseGet(fromRows));
         });
     }
 

@@ -75,7 +75,12 @@ final class OverlapConsumer implements ScanConsumer {
 
     private synchronized void joinOthers(List<double[]> sample) {
         if (member == null) {
-            member = overlaps.join(columns, sample, siteRows, table.findings().sum());
+            member = overlaps.join(
+                    columns,
+                    sample,
+                    table.origin().map(TableConsumer.Origin::left),
+                    siteRows,
+                    table.findings().sum());
         }
     }
 

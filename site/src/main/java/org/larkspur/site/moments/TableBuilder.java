@@ -1,5 +1,6 @@
 package org.larkspur.site.moments;
 
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.larkspur.algebra.fragment.Fragment;
@@ -11,6 +12,8 @@ import org.larkspur.gate.MomentAudit;
 import org.larkspur.gate.MomentSums;
 import org.larkspur.gate.Pivots;
 import org.larkspur.gate.TableEvidence;
+import org.larkspur.kernels.gram.GramCorrection;
+import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.scan.DerivedTable;
 import org.larkspur.site.scan.PassResult;
 import org.larkspur.site.scan.Request;
@@ -54,7 +57,68 @@ record TableBuilder(Scan scan, TableOverlaps overlaps, Request request, Fragment
         if (refusal.isPresent()) {
             return KeptTable.refused(refusal.get());
         }
-        MomentSums sums = earlier.isPresent() ? earlier.get().plus(first.sums()) : first.sums();
+        return judge(
+                earlier.isPresent() ? earlier.get().plus(first.sums()) : first.sums(), unshifted, beginning, keeper);
+    }
+
+    /** As {@link #build}, with the sums taken from a shared table. The gate then judges the job's own cells in the same way. */
+    KeptTable derive(SharedTables.Origin origin, Consumer<TableEvidence> keeper) {
+        MomentRows rows = new MomentRows(request, moments);
+        CorrectionConsumer pass = new CorrectionConsumer(origin.source(), origin.choice(), rows);
+        PassResult cohort = submit(pass);
+        Optional<Refusal> refusal = cohort.refusal().or(rows::refusal);
+        if (refusal.isPresent()) {
+            return KeptTable.refused(refusal.get());
+        } else if (cohort.rows() != origin.table().weights.rows()) {
+            throw new IllegalStateException("a cohort has other rows than its shared table");
+        }
+        MomentSums sums = mended(new CorrectedTable(origin.table(), origin.choice(), pass.correction()));
+        return judge(sums, Optional.empty(), Optional.empty(), keeper);
+    }
+
+    /** The memory of {@link #derive}. */
+    long bytesToDerive(SharedTables.Origin origin) {
+        long cells = (long) moments.resultRows() * moments.resultCols();
+        return Math.max(
+                bytes(),
+                GramCorrection.bytes(moments.resultRows(), origin.table().ones() + 1) + 2L * Double.BYTES * cells);
+    }
+
+    /** The columns in which digits have cancelled are summed from the rows, and if they are many, all are. */
+    private MomentSums mended(CorrectedTable table) {
+        MomentSums sums = table.sums();
+        int[] columns = table.cancellingColumns(sums);
+        if (columns.length == 0) {
+            return sums;
+        } else if (4 * columns.length > moments.resultCols()) {
+            return sumAgain(sums);
+        }
+        double[] pivots = Pivots.fitted(sums.left());
+        double[] ofColumns = new double[Panel.widthFor(columns.length + 1)];
+        Arrays.setAll(ofColumns, i -> i < columns.length ? pivots[columns[i]] : 0);
+        var narrow = new Fragment.Moments(
+                moments.cohort(), moments.left(), moments.left().only(columns), moments.weight());
+        TableConsumer again = new TableConsumer(
+                new MomentRows(request, narrow), Optional.of(new TableConsumer.Origin(pivots, ofColumns)));
+        submit(again);
+        return table.mended(sums, pivots, columns, again.sums().cells());
+    }
+
+    /** The sums alone, which no gate has seen, of a symmetric table whose columns need no pivots. */
+    MomentSums sumAboutZero() {
+        double[] zeros = new double[Panel.widthFor(moments.resultCols())];
+        TableConsumer table = new TableConsumer(
+                new MomentRows(request, moments), Optional.of(new TableConsumer.Origin(zeros, zeros)));
+        firstPass(table);
+        return table.sums();
+    }
+
+    private KeptTable judge(
+            MomentSums first,
+            Optional<MomentTable> unshifted,
+            Optional<Beginning> beginning,
+            Consumer<TableEvidence> keeper) {
+        MomentSums sums = first;
         for (int repeat = 0; repeat < MOST_REPEATS && misplaced(sums); repeat++) {
             sums = sumAgain(sums);
         }

@@ -108,6 +108,11 @@ final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
         return new MomentSums(left, right, weights, cells);
     }
 
+    /** Empty until it has been guessed, unless it was given. */
+    Optional<Origin> origin() {
+        return Optional.ofNullable(origin);
+    }
+
     private Origin zeroOrigin() {
         return new Origin(new double[Panel.widthFor(shape.leftCols())], new double[Panel.widthFor(shape.rightCols())]);
     }

@@ -1,7 +1,9 @@
 package org.larkspur.site.moments;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.larkspur.gate.Pivots;
 import org.larkspur.kernels.gram.GramSum;
 import org.larkspur.site.scan.DerivedTable;
@@ -16,21 +18,26 @@ final class TableOverlaps {
      * Joins the first whose pivots suit the cohort, or else starts with pivots of its own.
      *
      * @param sample a few of the cohort's rows
+     * @param pivots if there are any, it takes no others
      * @param rows how many the site has
      */
-    synchronized OverlappingTables.Member join(DerivedTable columns, List<double[]> sample, long rows, GramSum sum) {
+    synchronized OverlappingTables.Member join(
+            DerivedTable columns, List<double[]> sample, Optional<double[]> pivots, long rows, GramSum sum) {
         for (UnderWay other : underWay) {
-            if (other.columns.equals(columns) && Pivots.suit(other.tables.pivots(), sample, columns.cols())) {
+            if (other.columns.equals(columns)
+                    && pivots.map(own -> Arrays.equals(own, other.tables.pivots()))
+                            .orElseGet(() -> Pivots.suit(other.tables.pivots(), sample, columns.cols()))) {
                 var member = other.tables.join(sum);
                 if (member.isPresent()) {
                     return member.get();
                 }
             }
         }
-        var tables = new OverlappingTables(columns.cols() + 1, Pivots.guess(sample, columns.cols()), rows);
+        var tables = new OverlappingTables(
+                columns.cols() + 1, pivots.orElseGet(() -> Pivots.guess(sample, columns.cols())), rows);
         // The cohort has yet to be judged. If it has only a row or two, its pivots are those rows, and no others may
         // use them.
-        if (sample.size() == TableConsumer.SAMPLE_ROWS) {
+        if (pivots.isPresent() || sample.size() == TableConsumer.SAMPLE_ROWS) {
             underWay.add(new UnderWay(columns, tables));
         }
         return tables.join(sum).orElseThrow();

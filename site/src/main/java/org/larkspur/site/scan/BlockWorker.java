@@ -131,6 +131,13 @@ public final class BlockWorker implements AutoCloseable {
                 sweepTile(section, (int) ((firstRow + first) / Long.SIZE));
             }
         }
+        for (Section section : sections) {
+            for (Runnable step : section.jointSteps) {
+                if (step instanceof TileSchedule.BlockStep holding) {
+                    holding.endBlock();
+                }
+            }
+        }
         return sections.stream()
                 .flatMap(section -> section.groups.stream())
                 .mapToLong(Group::flops)

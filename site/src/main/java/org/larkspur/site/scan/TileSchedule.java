@@ -17,6 +17,12 @@ public final class TileSchedule {
     private final Map<Class<?>, Runnable> jointSteps;
     private final List<Step> steps = new ArrayList<>();
 
+    /** A step of {@link #afterAllCohorts} that holds rows back from one tile to the next. */
+    public interface BlockStep extends Runnable {
+        /** Any consumer's pass may be over after this block. */
+        void endBlock();
+    }
+
     /** Both maps are shared with the other cohorts on the thread. */
     TileSchedule(Tile tile, Map<PanelSource, TableStacks> stacks, Map<Class<?>, Runnable> jointSteps) {
         this.jointSteps = jointSteps;
