@@ -62,6 +62,10 @@ final class SiteMetrics {
                 "Rows that were checked with ranges, for the accuracy check",
                 site -> site.evaluator().slowPaths().rangedRows());
         counter(
+                "slow.tables",
+                "Wide tables of computed columns that a job summed by itself",
+                site -> site.evaluator().slowPaths().unsharedTables());
+        counter(
                 "boundary.lines",
                 "Lines in the boundary log",
                 site -> site.log().head().seq());

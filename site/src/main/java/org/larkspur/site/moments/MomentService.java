@@ -88,7 +88,8 @@ public final class MomentService {
         this.evidence = new SharedBuilds<>(memory.tables, MOST_BYTES_OF_EVIDENCE, TableEvidence::bytes, () -> false);
         this.tables =
                 new SharedBuilds<>(memory.tables, memory.tables.limit(), KeptTable::bytes, evidence::dropsColdest);
-        this.shared = new SharedTables(scan, overlaps, memory, () -> evidence.dropsColdest() || tables.dropsColdest());
+        this.shared = new SharedTables(
+                scan, overlaps, plain.slowPaths(), memory, () -> evidence.dropsColdest() || tables.dropsColdest());
         this.auditSamples = new SharedBuilds<>(memory.auditSamples, AuditSample::bytes);
     }
 

@@ -22,6 +22,7 @@ import org.larkspur.site.scan.DerivedTable;
 import org.larkspur.site.scan.Designs;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
+import org.larkspur.site.scan.SlowPaths;
 
 /** Finds or builds the {@link SharedTable} that a job's X'X can be derived from, where that pays ({@code journal/6201}). */
 final class SharedTables {
@@ -41,6 +42,7 @@ final class SharedTables {
 
     private final Scan scan;
     private final TableOverlaps overlaps;
+    private final SlowPaths slowPaths;
     private final BuildQueue queue;
     private final SharedBuilds<BasisKey, CurveBasis> bases;
     private final SharedBuilds<TableKey, SharedTable> tables;
@@ -55,7 +57,8 @@ final class SharedTables {
             .build();
 
     /** @param yielding drops one of the jobs' own tables, which have the same memory and are quicker to build again */
-    SharedTables(Scan scan, TableOverlaps overlaps, WorkMemory memory, BooleanSupplier yielding) {
+    SharedTables(Scan scan, TableOverlaps overlaps, SlowPaths slowPaths, WorkMemory memory, BooleanSupplier yielding) {
+        this.slowPaths = slowPaths;
         this.scan = scan;
         this.overlaps = overlaps;
         this.queue = memory.buildQueue;
@@ -83,7 +86,11 @@ final class SharedTables {
         try {
             pays |= !asked.get(key, _ -> moments.lineage()).equals(moments.lineage())
                     || tables.ready(key).isPresent();
-            return build.apply(pays ? originOf(request, moments.cohort(), choice.get(), key) : Optional.empty());
+            Optional<Origin> origin = pays ? originOf(request, moments.cohort(), choice.get(), key) : Optional.empty();
+            if (origin.isEmpty()) {
+                slowPaths.countUnsharedTable();
+            }
+            return build.apply(origin);
         } finally {
             underWay.computeIfPresent(basis, (_, count) -> count == 1 ? null : count - 1);
         }

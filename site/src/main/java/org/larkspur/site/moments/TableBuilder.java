@@ -84,13 +84,13 @@ record TableBuilder(Scan scan, TableOverlaps overlaps, Request request, Fragment
                 GramCorrection.bytes(moments.resultRows(), origin.table().ones() + 1) + 2L * Double.BYTES * cells);
     }
 
-    /** The columns in which digits have cancelled are summed from the rows, and if they are many, all are. */
+    /** The columns in which digits have cancelled are summed from the rows. */
     private MomentSums mended(CorrectedTable table) {
         MomentSums sums = table.sums();
         int[] columns = table.cancellingColumns(sums);
         if (columns.length == 0) {
             return sums;
-        } else if (4 * columns.length > moments.resultCols()) {
+        } else if (2 * columns.length > moments.resultCols()) {
             return sumAgain(sums);
         }
         double[] pivots = Pivots.fitted(sums.left());

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
 public final class SlowPaths {
     private final LongAdder terms = new LongAdder();
     private final LongAdder rangedRows = new LongAdder();
+    private final LongAdder unsharedTables = new LongAdder();
 
     /** Some cells of a stacked product are summed term by term, since the gate's cheap proof may not clear them. */
     void countTerms(int cells, long tableRows) {
@@ -18,6 +19,15 @@ public final class SlowPaths {
     /** A pass computes a range beside each value, and not only beside the scores. */
     public void countRangedRows(long tableRows) {
         rangedRows.add(tableRows);
+    }
+
+    /** A job multiplies its own filled, capped or logged columns, which it might have taken from a shared table. */
+    public void countUnsharedTable() {
+        unsharedTables.increment();
+    }
+
+    public long unsharedTables() {
+        return unsharedTables.sum();
     }
 
     public long terms() {
