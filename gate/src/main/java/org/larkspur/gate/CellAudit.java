@@ -115,6 +115,15 @@ final class CellAudit {
         return (doubtfulLanes[other / LANES] >> (other % LANES) & 1) != 0;
     }
 
+    int col() {
+        return col;
+    }
+
+    /** Whether a row in which its column is zero has no term in its cells. */
+    boolean skipsZeros() {
+        return pivot == 0;
+    }
+
     boolean open() {
         return doubtful > 0;
     }
@@ -126,7 +135,7 @@ final class CellAudit {
     void add(Panel left, Panel right, double[] weights, long rowsSeen, int[] rows, double[] factors) {
         int count = factorsOf(left, col, pivot, weights, rows, factors);
         for (int strip = 0; strip < strips.length; strip++) {
-            if (doubtfulLanes[strip] != 0) {
+            if (doubtfulLanes[strip] != 0 && (count > 0 || strips[strip] == null)) {
                 if (strips[strip] == null) {
                     strips[strip] = newTally(strip);
                 }

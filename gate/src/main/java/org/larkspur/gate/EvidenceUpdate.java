@@ -24,6 +24,8 @@ public final class EvidenceUpdate implements RowAudit {
     private final int[] scratchRows = new int[Panel.ROWS];
     private final double[] scratchFactors = new double[Panel.ROWS];
     private final boolean needsNoRows;
+    private final Optional<int[]> columnsThatMatter;
+    private final Optional<long[]> turns;
     private long rowsSeen;
 
     /**
@@ -40,7 +42,15 @@ public final class EvidenceUpdate implements RowAudit {
         for (int col = 0; col < sums.cells().rows(); col++) {
             columns.add(new Column(TableEvidence.pack(col, 0, noPivots, noLongerEmpty(col, before))));
         }
-        this.needsNoRows = columns.stream().allMatch(column -> column.strips.isEmpty());
+        List<TableEvidence.Cells> open = columns.stream()
+                .filter(column -> !column.strips.isEmpty())
+                .map(column -> column.old)
+                .toList();
+        this.needsNoRows = open.isEmpty();
+        this.columnsThatMatter = Optional.of(
+                        open.stream().mapToInt(TableEvidence.Cells::col).toArray())
+                .filter(_ -> open.stream().allMatch(cells -> cells.pivot() == 0));
+        this.turns = evidence.turns;
     }
 
     /** All the terms of such a cell are among the new rows. */
@@ -63,11 +73,21 @@ public final class EvidenceUpdate implements RowAudit {
         columns.forEach(column -> column.add(left, right, weights));
     }
 
+    @Override
+    public Optional<int[]> columnsThatMatter() {
+        return columnsThatMatter;
+    }
+
+    @Override
+    public synchronized void skip(long rows) {
+        rowsSeen += rows;
+    }
+
     public synchronized TableEvidence conclude() {
         if (!needsNoRows && rowsSeen != newRows) {
             throw new IllegalStateException("the evidence has not seen every new row");
         }
-        return new TableEvidence(columns.stream().map(Column::updated).toList());
+        return new TableEvidence(columns.stream().map(Column::updated).toList(), turns);
     }
 
     private final class Column {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.MomentTable;
@@ -21,6 +22,10 @@ public final class MomentAudit implements RowAudit {
     private static final int FEW_ROWS = 8192;
 
     private final TableEvidence known;
+
+    /** Of two left columns, the one with the lower number answers for their cell. */
+    private final long[] turns;
+
     private final TallyRules rules;
     private final MomentSums sums;
     private final MomentTable table;
@@ -35,6 +40,7 @@ public final class MomentAudit implements RowAudit {
     private final double[] scratchFactors = new double[Panel.ROWS];
     private long rowsSeen;
     private volatile boolean settled;
+    private volatile Optional<int[]> columnsThatMatter = Optional.empty();
 
     /** How far an audit of the same sums got on some of the rows. */
     public static final class Progress {
@@ -52,6 +58,7 @@ public final class MomentAudit implements RowAudit {
     /** @param known of all the rows that are in the sums, gathered under the same rules */
     public MomentAudit(Rules rules, MomentSums sums, TableEvidence known) {
         this.known = known;
+        this.turns = known.turns.orElseGet(() -> turnsOf(sums.left()));
         this.rules = new TallyRules(rules);
         this.sums = sums;
         this.table = Pivots.refit(sums);
@@ -70,6 +77,12 @@ public final class MomentAudit implements RowAudit {
         }
         this.allCells = List.copyOf(openCells);
         dropSettled();
+    }
+
+    private static long[] turnsOf(MomentSide side) {
+        return IntStream.rangeClosed(0, side.ones())
+                .mapToLong(col -> side.sparse(col) ? side.profile().nonZero(col) : Long.MAX_VALUE)
+                .toArray();
     }
 
     private List<ColumnAudit> auditsOf(MomentSide side) {
@@ -101,13 +114,19 @@ public final class MomentAudit implements RowAudit {
         openCells.add(pivoted);
     }
 
-    /** Of a symmetric pair of cells one is audited, by a sparse column if there is one, since it skips its zeros. */
+    /** Of a symmetric pair of cells one is audited, by the sparser column, since it skips its zeros. */
     private boolean answersFor(int i, int j) {
-        if (!sums.symmetric()) {
-            return true;
-        }
-        boolean sparse = sums.left().sparse(i);
-        return sparse == sums.left().sparse(j) ? i <= j : sparse;
+        return !sums.symmetric() || (turns[i] == turns[j] ? i <= j : turns[i] < turns[j]);
+    }
+
+    @Override
+    public Optional<int[]> columnsThatMatter() {
+        return columnsThatMatter;
+    }
+
+    @Override
+    public synchronized void skip(long rows) {
+        rowsSeen += rows;
     }
 
     @Override
@@ -158,6 +177,12 @@ public final class MomentAudit implements RowAudit {
         openColumnsRight.removeIf(column -> !column.open());
         openCells.removeIf(cells -> !cells.open());
         settled = openColumnsLeft.isEmpty() && openColumnsRight.isEmpty() && openCells.isEmpty();
+        if (openColumnsLeft.isEmpty()
+                && openColumnsRight.isEmpty()
+                && openCells.stream().allMatch(CellAudit::skipsZeros)) {
+            columnsThatMatter = Optional.of(
+                    openCells.stream().mapToInt(CellAudit::col).distinct().toArray());
+        }
     }
 
     /** The left columns that fail by themselves, whatever they are multiplied with. Known once the table is released. */
@@ -179,7 +204,7 @@ public final class MomentAudit implements RowAudit {
         requireOver();
         return known.isEmpty() && rowsSeen <= FEW_ROWS
                 ? TableEvidence.NONE
-                : new TableEvidence(allCells.stream().map(CellAudit::evidence).toList());
+                : new TableEvidence(allCells.stream().map(CellAudit::evidence).toList(), Optional.of(turns));
     }
 
     private void requireOver() {

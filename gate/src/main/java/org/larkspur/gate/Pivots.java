@@ -102,10 +102,8 @@ public final class Pivots {
         Arrays.setAll(partners, _ -> new BitSet());
         for (int i = 0; i < width; i++) {
             for (int j = i; j < width; j++) {
-                boolean losesSquares = i == j
-                        && (misplaced(sums.left(), i)
-                                || sums.cells().get(i, i) < LEAST_KEPT_OF_ONE_SIGN * added[i * width + i]);
-                if (losesSquares || move.cancels(i, j, added[i * width + j])) {
+                double before = added[i * width + j];
+                if (move.cancels(i, j, before) || (i == j && move.losesSquares(i, before))) {
                     partners[i].set(j);
                     partners[j].set(i);
                 }
@@ -136,6 +134,14 @@ public final class Pivots {
             right = fitted(sums.right());
             leftSizes = MomentSizes.ofColumns(sums.left(), left);
             rightSizes = MomentSizes.ofColumns(sums.right(), right);
+        }
+
+        /** A column with a pivot may lose as much as a tolerable guess would cost it. */
+        boolean losesSquares(int col, double addedBefore) {
+            double added = addedBefore + sums.addedByMove(col, left[col], col, right[col]);
+            double leastKept =
+                    left[col] == 0 ? LEAST_KEPT_OF_ONE_SIGN : 1 / (TOLERABLE_DEVIATIONS * TOLERABLE_DEVIATIONS);
+            return misplaced(sums.left(), col) || sums.about(col, left[col], col, right[col]) < leastKept * added;
         }
 
         boolean cancels(int i, int j, double addedBefore) {

@@ -10,7 +10,7 @@ import org.larkspur.kernels.gram.TermTally;
  * next audit need not look for it in the old rows again. It never leaves the site.
  */
 public final class TableEvidence {
-    public static final TableEvidence NONE = new TableEvidence(List.of());
+    public static final TableEvidence NONE = new TableEvidence(List.of(), Optional.empty());
 
     private static final int BYTES_OF_A_CELL = 16;
     private static final int BYTES_OF_A_TALLY = 80;
@@ -30,7 +30,11 @@ public final class TableEvidence {
 
     final List<Cells> columns;
 
-    TableEvidence(List<Cells> columns) {
+    /** The order by which the columns of a symmetric table answered for their cells. A later audit must keep it to find them. */
+    final Optional<long[]> turns;
+
+    TableEvidence(List<Cells> columns, Optional<long[]> turns) {
+        this.turns = turns;
         this.columns = columns.stream().filter(cells -> cells.others.length > 0).toList();
     }
 
@@ -46,9 +50,11 @@ public final class TableEvidence {
 
     /** The part that is of this left column, about this pivot. */
     TableEvidence of(int col, double pivot) {
-        return new TableEvidence(columns.stream()
-                .filter(cells -> cells.col == col && cells.pivot == pivot)
-                .toList());
+        return new TableEvidence(
+                columns.stream()
+                        .filter(cells -> cells.col == col && cells.pivot == pivot)
+                        .toList(),
+                turns);
     }
 
     /** Within one left column's part. */

@@ -1,5 +1,6 @@
 package org.larkspur.site.moments;
 
+import java.util.Optional;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.gate.MomentAudit;
 import org.larkspur.gate.MomentSums;
@@ -77,9 +78,16 @@ final class AuditConsumer extends MomentConsumer<MomentAudit.Progress> {
             if (audit.settled()) {
                 return;
             }
+            Optional<int[]> mattering = audit.columnsThatMatter();
+            int skipped = 0;
             for (int row = reader.load(tile); row < tile.count(); row++) {
+                double[] cells = reader.left(row);
+                if (mattering.isPresent() && isZeroIn(cells, mattering.get())) {
+                    skipped++;
+                    continue;
+                }
                 weights[left.rows()] = reader.weight(row);
-                left.add(reader.left(row), noPivots, 1);
+                left.add(cells, noPivots, 1);
                 if (right != left) {
                     right.add(reader.right(row), noPivots, 1);
                 }
@@ -87,6 +95,18 @@ final class AuditConsumer extends MomentConsumer<MomentAudit.Progress> {
                     show();
                 }
             }
+            if (skipped > 0) {
+                audit.skip(skipped);
+            }
+        }
+
+        private static boolean isZeroIn(double[] cells, int[] columns) {
+            for (int col : columns) {
+                if (cells[col] != 0) {
+                    return false;
+                }
+            }
+            return true;
         }
 
         private void show() {

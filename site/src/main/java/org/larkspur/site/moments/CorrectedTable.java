@@ -57,7 +57,7 @@ final class CorrectedTable {
         }
     }
 
-    /** Whether all the job's cells are numbers whose sums cannot overflow, in a cohort that has rows. */
+    /** Whether all the job's cells are numbers whose sums cannot overflow, in a cohort that has rows. A NaN that is no gap shows in the squares. */
     static boolean isPossible(SharedTable shared, CurveFamily.Choice choice) {
         CurveProfile curves = shared.curves;
         return curves.rows() > 0
@@ -67,6 +67,7 @@ final class CorrectedTable {
                     PreparedColumn column = choice.columns().get(k);
                     double size = Math.max(0, Math.max(curves.high(col), -curves.low(col)));
                     return (column.fills() || curves.gaps(col) == 0)
+                            && Double.isFinite(shared.get(col, col))
                             && size < SafeRange.LARGEST
                             && Math.abs(shared.basis.fillOf(column, col)) < SafeRange.LARGEST
                             && Math.abs(shared.basis.pivots[col]) < SafeRange.LARGEST

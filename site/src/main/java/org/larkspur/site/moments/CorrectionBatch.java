@@ -2,14 +2,15 @@ package org.larkspur.site.moments;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.larkspur.kernels.gram.CellChanges;
 import org.larkspur.kernels.gram.RowBatch;
-import org.larkspur.site.scan.DerivedTable;
 import org.larkspur.site.scan.Tile;
 import org.larkspur.site.scan.TileSchedule;
+import org.larkspur.site.scan.WideRows;
 import org.larkspur.site.store.Table;
 
 /**
@@ -29,9 +30,10 @@ final class CorrectionBatch {
     // The cohorts on the present tile, and each member's index among them, or -1.
     private final List<Tile> tiles = new ArrayList<>();
     private int[] tileOf = {};
+    private boolean[][] inCohort;
 
-    private DerivedTable.Reader columns;
-    private CurveRows.Reader curves;
+    private WideRows.Reader columns;
+    private WideRows.Reader curves;
     private RowBatch rows;
     private OddCells odd;
 
@@ -89,63 +91,54 @@ final class CorrectionBatch {
     private void allocate() {
         int capacity = Math.min(Table.BLOCK_ROWS, ROWS_OF_A_MEMBER * members.size());
         int cols = source.curves().cols();
-        columns = source.columns().new Reader();
-        curves = source.curves().new Reader();
+        columns = source.columns().newReader();
+        curves = source.curves().newReader();
         rows = new RowBatch(source.columns().cols() + 1, capacity);
         odd = new OddCells(
                 source.basis(),
                 members.stream().map(member -> member.job().choice).toList(),
                 capacity * (cols / ODD_IS_ONE_IN + 1));
         wanted = new boolean[members.size()][capacity];
+        inCohort = new boolean[members.size()][Tile.ROWS];
     }
 
-    /** Goes through the cohorts' rows side by side. */
+    /** Takes each row once. The largest cohort comes first, since rows are quickest to read in order. */
     private void takeTile() {
         if (rows == null) {
             allocate();
         }
-        int[] next = new int[tiles.size()];
-        boolean[] has = new boolean[tiles.size()];
-        for (int first = earliest(next); first >= 0; first = earliest(next)) {
-            Tile tile = tiles.get(first);
-            int index = next[first];
-            int position = tile.rows()[index];
-            for (int cohort = 0; cohort < next.length; cohort++) {
-                has[cohort] = positionOf(cohort, next) == position;
-                next[cohort] += has[cohort] ? 1 : 0;
+        for (int cohort = 0; cohort < tiles.size(); cohort++) {
+            Tile tile = tiles.get(cohort);
+            Arrays.fill(inCohort[cohort], false);
+            for (int i = 0; i < tile.count(); i++) {
+                inCohort[cohort][tile.rows()[i] % Tile.ROWS] = true;
             }
-            if (odd.find(curves.row(tile, index), rows.rows())) {
-                take(columns.row(tile, index), has);
+        }
+        boolean[] taken = new boolean[Tile.ROWS];
+        tiles.sort(Comparator.comparingInt(tile -> -tile.count()));
+        for (Tile tile : tiles) {
+            for (int i = 0; i < tile.count(); i++) {
+                int position = tile.rows()[i] % Tile.ROWS;
+                if (!taken[position]) {
+                    taken[position] = true;
+                    take(tile, i, position);
+                }
             }
         }
         tiles.clear();
         Arrays.fill(tileOf, -1);
     }
 
-    private int positionOf(int cohort, int[] next) {
-        Tile tile = tiles.get(cohort);
-        return next[cohort] < tile.count() ? tile.rows()[next[cohort]] : Integer.MAX_VALUE;
-    }
-
-    /** The cohort whose next row comes first, or -1 if none has one. */
-    private int earliest(int[] next) {
-        int first = -1;
-        int least = Integer.MAX_VALUE;
-        for (int cohort = 0; cohort < next.length; cohort++) {
-            int position = positionOf(cohort, next);
-            first = position < least ? cohort : first;
-            least = Math.min(least, position);
-        }
-        return first;
-    }
-
-    private void take(double[] row, boolean[] inCohort) {
-        for (int member = 0; member < tileOf.length; member++) {
-            wanted[member][rows.rows()] = tileOf[member] >= 0 && inCohort[tileOf[member]];
-        }
-        rows.add(row);
-        if (rows.isFull() || odd.isFull()) {
-            addToMembers();
+    private void take(Tile tile, int i, int position) {
+        double[] row = columns.row(tile, i);
+        if (odd.find(curves.row(tile, i), row, rows.rows())) {
+            for (int member = 0; member < tileOf.length; member++) {
+                wanted[member][rows.rows()] = tileOf[member] >= 0 && inCohort[tileOf[member]][position];
+            }
+            rows.add(row);
+            if (rows.isFull() || odd.isFull()) {
+                addToMembers();
+            }
         }
     }
 

@@ -4,9 +4,9 @@ import org.larkspur.algebra.rows.PreparedColumn;
 import org.larkspur.kernels.gram.CellChanges;
 import org.larkspur.kernels.gram.GramCorrection;
 import org.larkspur.site.scan.BufferNeeds;
-import org.larkspur.site.scan.DerivedTable;
 import org.larkspur.site.scan.ScanConsumer;
 import org.larkspur.site.scan.TileSchedule;
+import org.larkspur.site.scan.WideRows;
 
 /**
  * A job's own pass beside a {@link SharedTable}. It sums what the job's clamps, and its fills of gaps that no indicator marks, change
@@ -14,7 +14,7 @@ import org.larkspur.site.scan.TileSchedule;
  */
 final class CorrectionConsumer implements ScanConsumer {
     /** What the jobs that share a {@link CorrectionBatch} have in common. */
-    record Source(CurveBasis basis, DerivedTable columns, CurveRows curves) {}
+    record Source(CurveBasis basis, WideRows columns, WideRows curves) {}
 
     final Source source;
     final CurveFamily.Choice choice;
@@ -57,6 +57,7 @@ final class CorrectionConsumer implements ScanConsumer {
     public BufferNeeds footprint() {
         BufferNeeds both = rows.footprint();
         both.addAll(source.curves.footprint());
+        both.addAll(source.columns.footprint());
         return both;
     }
 

@@ -1,19 +1,19 @@
 package org.larkspur.site.moments;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.rows.ColumnCurve;
 import org.larkspur.algebra.rows.Design;
 import org.larkspur.algebra.rows.PreparedColumn;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.site.scan.CurveShape;
 
 /**
  * The {@link ColumnCurve}s of a shared table, side by side. A function that a job applies to many of a dataset's columns is applied
@@ -35,7 +35,7 @@ record CurveFamily(RowExpr curves, RowExpr gaps) {
      */
     record Choice(CurveFamily family, List<PreparedColumn> columns, int[] places) {}
 
-    /** A curve as a column of the same function of a whole dataset. One that reads several columns is its own function. */
+    /** A curve as a column of the same function of a whole dataset. Any other is its own function. */
     private record Member(CurveFamily function, int col) {}
 
     int cols() {
@@ -79,51 +79,26 @@ record CurveFamily(RowExpr curves, RowExpr gaps) {
     }
 
     private static List<Member> membersOf(List<ColumnCurve> curves) {
-        List<Member> extended = curves.stream().map(CurveFamily::extended).toList();
-        Map<CurveFamily, Integer> uses = new HashMap<>();
-        extended.forEach(member -> uses.merge(member.function, 1, Integer::sum));
-        List<Member> members = new ArrayList<>();
-        for (int k = 0; k < curves.size(); k++) {
-            CurveFamily function = extended.get(k).function;
-            members.add(
-                    MANY_IS_ONE_IN * uses.get(function) >= function.cols() ? extended.get(k) : alone(curves.get(k)));
-        }
-        return members;
-    }
-
-    private static Member alone(ColumnCurve curve) {
-        return new Member(new CurveFamily(curve.column(), curve.gaps()), 0);
-    }
-
-    private static Member extended(ColumnCurve curve) {
-        Map<RowExpr, RowExpr> whole = new HashMap<>();
-        Set<RowExpr> stored = new HashSet<>();
-        for (RowExpr node : RowExpr.inputsFirst(List.of(curve.column(), curve.gaps()))) {
-            if (node.op() instanceof RowOp.Source) {
-                continue;
-            } else if (node.cols() > 1) {
-                return alone(curve);
-            } else if (node.op() instanceof RowOp.Select && node.input(0).op() instanceof RowOp.Source) {
-                stored.add(node);
-                whole.put(node, node.input(0));
-            } else if (stored.size() <= 1 && isCellwise(node) && whole.keySet().containsAll(node.inputs())) {
-                whole.put(node, node.with(node.inputs().stream().map(whole::get).toList()));
-            } else {
-                return alone(curve);
-            }
-        }
-        if (stored.size() != 1 || !whole.containsKey(curve.column()) || !whole.containsKey(curve.gaps())) {
-            return alone(curve);
-        }
-        CurveFamily function = new CurveFamily(whole.get(curve.column()), whole.get(curve.gaps()));
-        int col = ((RowOp.Select) stored.iterator().next().op()).columns()[0];
-        return function.curves.cols() == function.gaps.cols() ? new Member(function, col) : alone(curve);
-    }
-
-    private static boolean isCellwise(RowExpr node) {
-        return node.op() instanceof RowOp.Constant
-                || node.op() instanceof RowOp.Unary
-                || node.op() instanceof RowOp.Binary
-                || node.op() instanceof RowOp.Choose;
+        List<Optional<CurveShape.Placed>> shapes =
+                curves.stream().map(CurveShape::of).toList();
+        Map<CurveShape, CurveFamily> extended = new HashMap<>();
+        shapes.stream()
+                .flatMap(Optional::stream)
+                .collect(Collectors.groupingBy(CurveShape.Placed::shape, Collectors.counting()))
+                .forEach((shape, uses) -> {
+                    if (MANY_IS_ONE_IN * uses >= shape.source().cols()) {
+                        extended.put(
+                                shape, new CurveFamily(shape.curvesOf(shape.source()), shape.gapsOf(shape.source())));
+                    }
+                });
+        return IntStream.range(0, curves.size())
+                .mapToObj(k -> shapes.get(k)
+                        .filter(placed -> extended.containsKey(placed.shape()))
+                        .map(placed -> new Member(extended.get(placed.shape()), placed.column()))
+                        .orElseGet(() -> new Member(
+                                new CurveFamily(
+                                        curves.get(k).column(), curves.get(k).gaps()),
+                                0)))
+                .toList();
     }
 }

@@ -1,24 +1,25 @@
 package org.larkspur.site.moments;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.larkspur.site.scan.Tile;
+import org.larkspur.site.scan.WideRows;
 import org.larkspur.site.store.Table;
 
 /** The pass that takes the rows from which a {@link CurveBasis} is chosen: a few from tiles that are spread evenly. It decodes no others. */
-final class CurveSurvey implements CurveRows.Consumer {
+final class CurveSurvey extends CurveConsumer {
     private static final int ROWS = 2048;
     private static final int TILES = 64;
 
-    private final CurveRows rows;
     private final long tilesApart;
     private final int rowsOfATile;
     private final Map<Long, double[]> taken = new ConcurrentSkipListMap<>();
 
-    CurveSurvey(CurveRows rows, long siteRows) {
+    CurveSurvey(WideRows rows, long siteRows) {
+        super(rows);
         long tiles = Math.max(1, Math.ceilDiv(siteRows, Tile.ROWS));
-        this.rows = rows;
         this.tilesApart = Math.ceilDiv(tiles, TILES);
         this.rowsOfATile = (int) (ROWS / Math.ceilDiv(tiles, tilesApart));
     }
@@ -29,18 +30,13 @@ final class CurveSurvey implements CurveRows.Consumer {
     }
 
     @Override
-    public CurveRows rows() {
-        return rows;
-    }
-
-    @Override
     public Accumulator newAccumulator() {
-        CurveRows.Reader reader = rows.new Reader();
+        WideRows.Reader reader = rows.newReader();
         return (Visitor) tile -> {
             long first = (long) tile.block() * Table.BLOCK_ROWS + tile.rows()[0];
             int count = first / Tile.ROWS % tilesApart == 0 ? Math.min(rowsOfATile, tile.count()) : 0;
             for (int i = 0; i < count; i++) {
-                taken.put(first + i, reader.row(tile, i * tile.count() / count).clone());
+                taken.put(first + i, Arrays.copyOf(reader.row(tile, i * tile.count() / count), rows.cols()));
             }
         };
     }

@@ -12,18 +12,18 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.filter.FilterTallies;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.scan.BufferNeeds;
-import org.larkspur.site.scan.DerivedTable;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.RowProgram;
 import org.larkspur.site.scan.Tile;
+import org.larkspur.site.scan.WideRows;
 import org.larkspur.site.store.Table;
 
 /**
- * The operands of a table of moments, row by row, for one pass. A wide operand that is a {@link DerivedTable} is computed
+ * The operands of a table of moments, row by row, for one pass. A wide operand that has {@link WideRows} is computed
  * as each row is read, and any other a tile at a time.
  */
 final class MomentRows {
-    private final Map<RowExpr, DerivedTable> derived = new HashMap<>();
+    private final Map<RowExpr, WideRows> derived = new HashMap<>();
     private final Fragment.Moments moments;
     private final List<RowExpr> computed;
     private final List<RowExpr> judged;
@@ -47,7 +47,7 @@ final class MomentRows {
                 : 1 - (double) firstRow / request.rows(moments.cohort().base());
         this.moments = moments;
         moments.operands()
-                .forEach(operand -> DerivedTable.of(operand, request).ifPresent(table -> derived.put(operand, table)));
+                .forEach(operand -> WideRows.of(operand, request).ifPresent(table -> derived.put(operand, table)));
         this.computed = moments.operands().stream()
                 .filter(operand -> !derived.containsKey(operand))
                 .toList();
@@ -68,7 +68,7 @@ final class MomentRows {
     /** The arithmetic of computing and packing a row. */
     long flopsPerRow() {
         long wanted = program.flopsPerRow()
-                + derived.values().stream().mapToLong(DerivedTable::flopsPerRow).sum()
+                + derived.values().stream().mapToLong(WideRows::flopsPerRow).sum()
                 + 4L * (moments.resultRows() + moments.resultCols());
         return averaged(wanted) + ofFilters(RowProgram::flopsPerRow);
     }
@@ -90,13 +90,11 @@ final class MomentRows {
     long bytesPerReader() {
         return program.bytesPerFrame()
                 + ofFilters(RowProgram::bytesPerFrame)
-                + derived.values().stream()
-                        .mapToLong(DerivedTable::bytesPerReader)
-                        .sum();
+                + derived.values().stream().mapToLong(WideRows::bytesPerReader).sum();
     }
 
-    /** Empty unless the table is the X'X of a {@link DerivedTable}, without weights. */
-    Optional<DerivedTable> squaredColumns() {
+    /** Empty unless the table is the X'X of {@link WideRows}, without weights. */
+    Optional<WideRows> squaredColumns() {
         return Optional.ofNullable(derived.get(moments.left()))
                 .filter(_ -> moments.symmetric() && moments.weight().equals(RowExpr.ONE));
     }
@@ -105,6 +103,7 @@ final class MomentRows {
         BufferNeeds both = new BufferNeeds();
         both.addAll(program.footprint());
         both.addAll(filters.footprint());
+        derived.values().forEach(rows -> both.addAll(rows.footprint()));
         return both;
     }
 
@@ -167,13 +166,13 @@ final class MomentRows {
 
         private final class Operand {
             private final int cols;
-            private final DerivedTable.Reader reader;
+            private final WideRows.Reader reader;
             private final double[] values;
             private final double[] cells;
 
             Operand(RowExpr expr) {
                 cols = expr.cols();
-                reader = derived.containsKey(expr) ? derived.get(expr).new Reader() : null;
+                reader = derived.containsKey(expr) ? derived.get(expr).newReader() : null;
                 values = reader == null ? frame.values(computed.indexOf(expr)) : null;
                 cells = new double[Panel.widthFor(cols + 1)];
                 cells[cols] = 1;

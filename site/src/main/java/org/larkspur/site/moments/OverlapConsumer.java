@@ -1,16 +1,17 @@
 package org.larkspur.site.moments;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.larkspur.gate.WeightProfile;
 import org.larkspur.kernels.gram.ColumnProfile;
 import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.scan.BufferNeeds;
-import org.larkspur.site.scan.DerivedTable;
 import org.larkspur.site.scan.ScanConsumer;
 import org.larkspur.site.scan.Tile;
 import org.larkspur.site.scan.TileSchedule;
+import org.larkspur.site.scan.WideRows;
 
 /**
  * Takes a {@link TableConsumer}'s pass in its place, for an X'X without weights, as one of some {@link OverlappingTables}. The
@@ -18,12 +19,12 @@ import org.larkspur.site.scan.TileSchedule;
  */
 final class OverlapConsumer implements ScanConsumer {
     private final TableConsumer table;
-    private final DerivedTable columns;
+    private final WideRows columns;
     private final TableOverlaps overlaps;
     private final long siteRows;
     private volatile OverlappingTables.Member member;
 
-    OverlapConsumer(TableConsumer table, DerivedTable columns, TableOverlaps overlaps, long siteRows) {
+    OverlapConsumer(TableConsumer table, WideRows columns, TableOverlaps overlaps, long siteRows) {
         this.table = table;
         this.columns = columns;
         this.overlaps = overlaps;
@@ -137,6 +138,9 @@ final class OverlapConsumer implements ScanConsumer {
 
     /** Goes through the cohorts' rows of a tile side by side, to find which of the overlapping tables want each. */
     private static final class RowMerge implements Runnable {
+        /** The first to want a row reads it, and rows are quickest to read in order. */
+        private static final Comparator<CohortRows> LARGEST_FIRST = Comparator.comparingInt(cohort -> -cohort.count);
+
         private final List<CohortRows> cohorts = new ArrayList<>();
 
         @Override
@@ -147,6 +151,7 @@ final class OverlapConsumer implements ScanConsumer {
                         tables,
                         cohorts.stream()
                                 .filter(cohort -> cohort.place.tables() == tables)
+                                .sorted(LARGEST_FIRST)
                                 .toArray(CohortRows[]::new));
                 cohorts.removeIf(cohort -> cohort.place.tables() == tables);
             }

@@ -10,10 +10,12 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.MomentSums;
 import org.larkspur.gate.WeightProfile;
 import org.larkspur.kernels.gram.CurveProfile;
+import org.larkspur.kernels.gram.Panel;
 import org.larkspur.site.scan.PassResult;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.Tile;
+import org.larkspur.site.scan.WideRows;
 
 /** One cohort's X'X of a {@link CurveBasis} and a one, from which jobs derive theirs. No gate has judged it, and it never leaves the site. */
 final class SharedTable {
@@ -36,8 +38,8 @@ final class SharedTable {
 
     /** Blocks during its pass. A cohort that is known to be unlawful gets none, and so has no rows. */
     static SharedTable sum(
-            Scan scan, TableOverlaps overlaps, Request request, Cohort cohort, CurveBasis basis, CurveRows rows) {
-        Profiling profiling = new Profiling(rows, new CurveProfile(rows.cols()));
+            Scan scan, TableOverlaps overlaps, Request request, Cohort cohort, CurveBasis basis, WideRows rows) {
+        Profiling profiling = new Profiling(rows);
         CompletableFuture<PassResult> profiled = scan.submit(request, cohort, profiling);
         MomentSums sums;
         try {
@@ -67,7 +69,14 @@ final class SharedTable {
         return triangle.length * (Double.BYTES * (triangle.length / 2 + 4) + CurveProfile.BYTES_OF_A_COLUMN);
     }
 
-    private record Profiling(CurveRows rows, CurveProfile total) implements CurveRows.Consumer {
+    private static final class Profiling extends CurveConsumer {
+        private final CurveProfile total;
+
+        Profiling(WideRows rows) {
+            super(rows);
+            total = new CurveProfile(rows.cols());
+        }
+
         @Override
         public long bytesPerAccumulator() {
             return rows.bytesPerReader() + (long) CurveProfile.BYTES_OF_A_COLUMN * rows.cols();
@@ -75,13 +84,15 @@ final class SharedTable {
 
         @Override
         public Accumulator newAccumulator() {
-            CurveRows.Reader reader = rows.new Reader();
+            WideRows.Reader reader = rows.newReader();
+            double[] padded = new double[Panel.widthFor(rows.cols())];
             CurveProfile seen = new CurveProfile(rows.cols());
             return new Visitor() {
                 @Override
                 public void visit(Tile tile) {
                     for (int row = 0; row < tile.count(); row++) {
-                        seen.add(reader.row(tile, row));
+                        System.arraycopy(reader.row(tile, row), 0, padded, 0, rows.cols());
+                        seen.add(padded);
                     }
                 }
 

@@ -18,11 +18,11 @@ import org.larkspur.site.memory.BuildQueue;
 import org.larkspur.site.memory.CohortName;
 import org.larkspur.site.memory.SharedBuilds;
 import org.larkspur.site.memory.WorkMemory;
-import org.larkspur.site.scan.DerivedTable;
 import org.larkspur.site.scan.Designs;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.SlowPaths;
+import org.larkspur.site.scan.WideRows;
 
 /** Finds or builds the {@link SharedTable} that a job's X'X can be derived from, where that pays ({@code journal/6201}). */
 final class SharedTables {
@@ -107,14 +107,14 @@ final class SharedTables {
     }
 
     private Optional<Origin> originOf(Request request, Cohort cohort, CurveFamily.Choice choice, TableKey key) {
-        Optional<CurveRows> curves = CurveRows.of(choice.family(), request, cohort);
+        Optional<WideRows> curves = WideRows.of(choice.family().curves(), request);
         if (curves.isEmpty() || request.rows(cohort.base()) == 0) {
             return Optional.empty();
         }
         CurveBasis basis = tables.ready(key)
                 .map(table -> table.basis)
                 .orElseGet(() -> basisOf(request, cohort, choice.family(), curves.get(), key.basis));
-        if (DerivedTable.of(basis.columns, request).isEmpty()
+        if (WideRows.of(basis.columns, request).isEmpty()
                 || basis.changesInARow(choice) > MOST_CHANGED * choice.places().length) {
             return Optional.empty();
         }
@@ -126,13 +126,13 @@ final class SharedTables {
                         SharedTable.bytesToBuild(basis),
                         jobs,
                         () -> SharedTable.sum(scan, overlaps, request.shared(), cohort, basis, curves.get())));
-        return DerivedTable.of(table.basis.columns, request)
+        return WideRows.of(table.basis.columns, request)
                 .filter(_ -> CorrectedTable.isPossible(table, choice))
                 .map(columns ->
                         new Origin(table, new CorrectionConsumer.Source(table.basis, columns, curves.get()), choice));
     }
 
-    private CurveBasis basisOf(Request request, Cohort cohort, CurveFamily family, CurveRows curves, BasisKey key) {
+    private CurveBasis basisOf(Request request, Cohort cohort, CurveFamily family, WideRows curves, BasisKey key) {
         return bases.get(
                 key,
                 request::cancelled,

@@ -14,11 +14,11 @@ import org.larkspur.gate.Pivots;
 import org.larkspur.gate.TableEvidence;
 import org.larkspur.kernels.gram.GramCorrection;
 import org.larkspur.kernels.gram.Panel;
-import org.larkspur.site.scan.DerivedTable;
 import org.larkspur.site.scan.PassResult;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanConsumer;
+import org.larkspur.site.scan.WideRows;
 
 /** Takes one table of moments through its passes and the gate. It blocks during each pass. */
 record TableBuilder(Scan scan, TableOverlaps overlaps, Request request, Fragment.Moments moments) {
@@ -145,7 +145,7 @@ record TableBuilder(Scan scan, TableOverlaps overlaps, Request request, Fragment
 
     private PassResult firstPass(TableConsumer table) {
         long rows = request.rows(moments.cohort().base());
-        Optional<DerivedTable> columns = table.rows.squaredColumns();
+        Optional<WideRows> columns = table.rows.squaredColumns();
         if (columns.isEmpty()
                 || table.rows.firstRow() > 0
                 || scan.isSharded()

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Optional;
 import org.larkspur.gate.Pivots;
 import org.larkspur.kernels.gram.GramSum;
-import org.larkspur.site.scan.DerivedTable;
+import org.larkspur.site.scan.WideRows;
 
 /** Finds, for an X'X whose pass begins, others under way with which it can share its rows' products. */
 final class TableOverlaps {
-    private record UnderWay(DerivedTable columns, OverlappingTables tables) {}
+    private record UnderWay(WideRows columns, OverlappingTables tables) {}
 
     private final List<UnderWay> underWay = new ArrayList<>();
 
@@ -22,7 +22,7 @@ final class TableOverlaps {
      * @param rows how many the site has
      */
     synchronized OverlappingTables.Member join(
-            DerivedTable columns, List<double[]> sample, Optional<double[]> pivots, long rows, GramSum sum) {
+            WideRows columns, List<double[]> sample, Optional<double[]> pivots, long rows, GramSum sum) {
         for (UnderWay other : underWay) {
             if (other.columns.equals(columns)
                     && pivots.map(own -> Arrays.equals(own, other.tables.pivots()))

@@ -13,9 +13,9 @@ import org.larkspur.algebra.rows.RowOp;
  * @param steps from the stored column on
  * @param beforeGaps how many of them make the curve's {@link ColumnCurve#gaps}
  */
-record CurveShape(RowExpr source, List<CurveShape.Link> steps, int beforeGaps) {
+public record CurveShape(RowExpr source, List<CurveShape.Link> steps, int beforeGaps) {
     /** @param inputs numbers, but for the one at {@code at}, which only holds a place */
-    record Link(RowOp op, List<RowExpr> inputs, int at) {
+    public record Link(RowOp op, List<RowExpr> inputs, int at) {
         RowExpr over(RowExpr x) {
             List<RowExpr> all = new ArrayList<>(inputs);
             all.set(at, x);
@@ -23,10 +23,10 @@ record CurveShape(RowExpr source, List<CurveShape.Link> steps, int beforeGaps) {
         }
     }
 
-    record Placed(CurveShape shape, int column) {}
+    public record Placed(CurveShape shape, int column) {}
 
     /** Empty if the curve reads several cells, or one cell twice. */
-    static Optional<Placed> of(ColumnCurve curve) {
+    public static Optional<Placed> of(ColumnCurve curve) {
         List<Link> steps = new ArrayList<>();
         int afterGaps = -1;
         for (RowExpr node = curve.column(); ; ) {
@@ -60,11 +60,11 @@ record CurveShape(RowExpr source, List<CurveShape.Link> steps, int beforeGaps) {
         return at;
     }
 
-    RowExpr curvesOf(RowExpr stored) {
+    public RowExpr curvesOf(RowExpr stored) {
         return first(steps.size(), stored);
     }
 
-    RowExpr gapsOf(RowExpr stored) {
+    public RowExpr gapsOf(RowExpr stored) {
         return first(beforeGaps, stored);
     }
 
