@@ -28,7 +28,7 @@ public final class GramCorrection {
 
     /** The most that it comes to hold. */
     public static long bytes(int changing, int cols) {
-        return 3 * changing * RowBatch.bytesOfARow(cols);
+        return 3L * changing * RowBatch.bytesOfARow(cols);
     }
 
     /** Adds one strip's columns of C. The batch is as before when it returns. */
