@@ -3,11 +3,11 @@ package org.larkspur.site.moments;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.rows.PreparedColumn;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.algebra.UnaryOp;
 import org.larkspur.gate.Pivots;
 
 /**
