@@ -30,6 +30,20 @@ public final class RowForm {
         return Math.abs(value) > noise * magnitudes.reduceLanes(VectorOperators.ADD) ? value : 0;
     }
 
+    /** The length of {@code scales * (row - centre)}, with arrays as above. A cell without a scale may be anything. */
+    public static double distance(double[] row, double[] centre, double[] scales) {
+        DoubleVector squares = DoubleVector.zero(SPECIES);
+        for (int col = 0; col < scales.length; col += LANES) {
+            DoubleVector scale = DoubleVector.fromArray(SPECIES, scales, col);
+            DoubleVector offset = DoubleVector.fromArray(SPECIES, row, col)
+                    .sub(DoubleVector.fromArray(SPECIES, centre, col))
+                    .mul(scale)
+                    .blend(scale, scale.compare(VectorOperators.EQ, 0.0));
+            squares = offset.fma(offset, squares);
+        }
+        return Math.sqrt(squares.reduceLanes(VectorOperators.ADD));
+    }
+
     /** Adds {@code coefficient * row} to the sums, and its magnitudes to theirs. */
     public static void addTerms(double[] row, double coefficient, double[] sums, double[] magnitudes) {
         int col = 0;

@@ -13,6 +13,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.gate.AuditSample;
 import org.larkspur.gate.MomentSide;
 import org.larkspur.kernels.gram.Panel;
+import org.larkspur.kernels.gram.RowForm;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.store.Table;
 
@@ -38,7 +39,10 @@ final class AuditSampler extends MomentConsumer<AuditSampler.Found> {
     }
 
     private final MomentSide side;
+
+    /** The sparsest first. */
     private final int[] sparse;
+
     private final double[] centre;
     private final double[] unit;
     private final double[] perUnit;
@@ -53,11 +57,16 @@ final class AuditSampler extends MomentConsumer<AuditSampler.Found> {
         this.outliers = new Shortlist(OUTLIERS, keepsCells ? side.ones() : 0);
         this.sample = new Shortlist(size, keepsCells ? side.ones() : 0);
         this.side = side;
-        this.sparse = IntStream.range(0, side.ones()).filter(side::sparse).toArray();
-        this.centre = new double[side.ones()];
+        this.sparse = IntStream.range(0, side.ones())
+                .filter(side::sparse)
+                .boxed()
+                .sorted(Comparator.comparingLong(side.profile()::nonZero))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        this.centre = new double[Panel.widthFor(side.ones() + 1)];
         this.unit = new double[side.ones()];
-        this.perUnit = new double[side.ones()];
-        for (int col = 0; col < centre.length; col++) {
+        this.perUnit = new double[centre.length];
+        for (int col = 0; col < unit.length; col++) {
             // Any centre and unit are sound. These make the radius small: a rare category's one is no outlier.
             double share = side.profile().nonZero(col) / (double) side.rows();
             double spread = Math.sqrt(side.centredSquares(col) / side.sums()[side.ones()] / share);
@@ -87,8 +96,8 @@ final class AuditSampler extends MomentConsumer<AuditSampler.Found> {
                 if (weight != 0) {
                     long position = (long) tile.block() * Table.BLOCK_ROWS + tile.rows()[row];
                     double[] cells = reader.left(row);
-                    outliers.offer(position, weight, -distance(cells), cells);
-                    sample.offer(position, weight, new SplittableRandom(position).nextDouble() * rarest(cells), cells);
+                    outliers.offer(position, weight, -RowForm.distance(cells, centre, perUnit), cells);
+                    sample.offer(position, weight, rank(position, cells), cells);
                 }
             }
         };
@@ -110,24 +119,17 @@ final class AuditSampler extends MomentConsumer<AuditSampler.Found> {
         sample.merge(found.sample());
     }
 
-    private double distance(double[] cells) {
-        double squares = 0;
-        for (int col = 0; col < centre.length; col++) {
-            double z = perUnit[col] == 0 ? 0 : (cells[col] - centre[col]) * perUnit[col];
-            squares += z * z;
-        }
-        return Math.sqrt(squares);
-    }
-
-    /** How many rows the sparsest of this row's columns has. */
-    private long rarest(double[] cells) {
-        long rarest = side.rows();
+    /** A random share of the rows that the sparsest of this row's columns has, or anything beyond the cut-off if that is. */
+    private double rank(long position, double[] cells) {
+        double share = new SplittableRandom(position).nextDouble();
+        double cutOff = sample.cutOff;
         for (int col : sparse) {
-            if (cells[col] != 0) {
-                rarest = Math.min(rarest, side.profile().nonZero(col));
+            double rank = share * side.profile().nonZero(col);
+            if (cells[col] != 0 || rank >= cutOff) {
+                return rank;
             }
         }
-        return rarest;
+        return share * side.rows();
     }
 
     /** The outcome, once the pass is over. */

@@ -3,7 +3,6 @@ package org.larkspur.site.moments;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
@@ -16,12 +15,15 @@ import org.larkspur.site.scan.ComputedView;
  *
  * @param table that value's X'X
  */
-record ComputedProduct(Fragment.Moments table, ColumnView left, ColumnView right, Matrix factor) {
+record ComputedProduct(Fragment.Moments table, ColumnView left, ColumnView right) {
     /**
-     * Empty if a side scales the columns, since no statistics tell whether they would overflow. Also empty if a pass would judge more
+     * Empty for stored columns, and if a side scales the columns, since no statistics tell whether they would overflow. Also empty if a pass would judge more
      * than the table and its sample show: stored columns without their shifts, or comparisons that filter the factor.
      */
     static Optional<ComputedProduct> of(Fragment.KeptGramProduct product) {
+        if (ColumnView.of(product.left()).isPresent()) {
+            return Optional.empty();
+        }
         ComputedView left = ComputedView.of(product.left());
         ComputedView right = product.right().equals(product.left()) ? left : ComputedView.of(product.right());
         RowExpr base = left.base();
@@ -33,7 +35,7 @@ record ComputedProduct(Fragment.Moments table, ColumnView left, ColumnView right
             return Optional.empty();
         }
         var table = new Fragment.Moments(product.cohort(), base, base, product.weight());
-        return Optional.of(new ComputedProduct(table, left.view(), right.view(), product.factor()));
+        return Optional.of(new ComputedProduct(table, left.view(), right.view()));
     }
 
     private static boolean shiftsStoredColumns(RowExpr side) {

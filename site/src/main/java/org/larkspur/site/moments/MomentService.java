@@ -53,6 +53,9 @@ public final class MomentService {
 
     private static final int MOST_FACTOR_COLUMNS = 16;
 
+    /** A narrower table is small enough to stay in the cache. */
+    private static final int FEWEST_COLUMNS_PARKED = 100;
+
     /** A bound is found before its thread does anything else, so a small one need not wait behind the builds. */
     private static final long BYTES_OF_ANY_THREAD = 8L << 20;
 
@@ -68,7 +71,7 @@ public final class MomentService {
     private final Scan scan;
     private final PlainAggregates plain;
     private final BuildQueue queue;
-    private final ComputedGrams computedGrams;
+    private final SolverTables solvers;
     private final SampleRows sampleRows = new SampleRows();
     private final TableOverlaps overlaps = new TableOverlaps();
     private final SharedBuilds<Key, KeptTable> tables;
@@ -83,7 +86,7 @@ public final class MomentService {
     public MomentService(Scan scan, PlainAggregates plain, WorkMemory memory) {
         this.scan = scan;
         this.plain = plain;
-        this.computedGrams = new ComputedGrams(scan);
+        this.solvers = new SolverTables(scan);
         this.queue = memory.buildQueue;
         this.evidence = new SharedBuilds<>(memory.tables, MOST_BYTES_OF_EVIDENCE, TableEvidence::bytes, () -> false);
         this.tables =
@@ -104,7 +107,8 @@ public final class MomentService {
             return CompletableFuture.completedFuture(oneCopyOf(key, ready.get()));
         }
         return fits(moments)
-                ? CompletableFuture.supplyAsync(() -> oneCopyOf(key, table(request, moments)), WAITERS)
+                ? CompletableFuture.supplyAsync(
+                        () -> oneCopyOf(key, parked(request, moments, table(request, moments))), WAITERS)
                 : CompletableFuture.completedFuture(new Verdict.Refused(Refusal.TOO_LARGE));
     }
 
@@ -155,19 +159,29 @@ public final class MomentService {
         if (product.factor().cols() > MOST_FACTOR_COLUMNS || uses(product, RowOp.Keep.class)) {
             return Optional.empty();
         }
-        return ColumnView.of(product.left()).isPresent()
-                ? ofStored(request, product)
-                : ComputedProduct.of(product).flatMap(computed -> ofComputed(request, computed));
+        SolverTables.OfAttempt own = solvers.of(request.kept());
+        Optional<ComputedProduct> computed = own.recognize(product);
+        if (computed.isEmpty()) {
+            return ofStored(request, product);
+        }
+        Fragment.Moments moments = computed.get().table();
+        return fits(moments)
+                ? own.table(keyOf(request, moments), moments.resultCols())
+                        .times(request, computed.get(), product.factor(), () -> inRange(request, moments))
+                        .map(Verdict.class::cast)
+                : Optional.empty();
     }
 
-    private Optional<Verdict> ofComputed(Request request, ComputedProduct product) {
-        Fragment.Moments moments = product.table();
-        if (!fits(moments)) {
-            return Optional.empty();
+    /** A burst pushes the table out of the cache before its solver begins, and it would cost two passes to build again. */
+    private KeptTable parked(Request request, Fragment.Moments moments, KeptTable table) {
+        if (moments.resultCols() > FEWEST_COLUMNS_PARKED && SharedTables.isOfOwnColumns(moments)) {
+            table.whole()
+                    .filter(AuditedTable::inRange)
+                    .ifPresent(whole -> solvers.of(request.kept())
+                            .table(keyOf(request, moments), moments.resultCols())
+                            .park(request.kept(), whole));
         }
-        return computedGrams
-                .of(request.kept(), keyOf(request, moments), moments.resultCols())
-                .flatMap(gram -> gram.times(request, product, () -> inRange(request, moments)));
+        return table;
     }
 
     private Optional<AuditedTable> inRange(Request request, Fragment.Moments moments) {

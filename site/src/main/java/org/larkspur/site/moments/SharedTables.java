@@ -96,14 +96,19 @@ final class SharedTables {
         }
     }
 
-    /** Stored columns as they are have one table for all jobs already. Workers would each need the shared rows. */
-    private Optional<CurveFamily.Choice> choiceOf(Fragment.Moments moments) {
-        boolean isCandidate = moments.symmetric()
+    /** Whether it is an X'X without weights, of columns that are computed from stored ones alone. */
+    static boolean isOfOwnColumns(Fragment.Moments moments) {
+        return moments.symmetric()
                 && moments.weight().equals(RowExpr.ONE)
-                && !scan.isSharded()
                 && MomentService.isShared(moments)
                 && ColumnView.of(moments.left()).isEmpty();
-        return isCandidate ? CurveFamily.of(Designs.of(moments.left())) : Optional.empty();
+    }
+
+    /** Stored columns as they are have one table for all jobs already. Workers would each need the shared rows. */
+    private Optional<CurveFamily.Choice> choiceOf(Fragment.Moments moments) {
+        return isOfOwnColumns(moments) && !scan.isSharded()
+                ? CurveFamily.of(Designs.of(moments.left()))
+                : Optional.empty();
     }
 
     private Optional<Origin> originOf(Request request, Cohort cohort, CurveFamily.Choice choice, TableKey key) {

@@ -8,9 +8,12 @@ import static org.larkspur.site.moments.MomentSite.columns;
 
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +29,7 @@ import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.rows.Perturbation;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.kernels.dense.Cellwise;
 
 /** Products with the X'X of computed columns take no pass after the first, and get the verdict that a pass gives. */
 class ComputedProductsTest {
@@ -45,6 +49,36 @@ class ComputedProductsTest {
             for (RowExpr computed : List.of(capped(site, 5), logged, perturbed)) {
                 assertNoFurtherPass(site, List.of(centred(computed)));
             }
+        }
+    }
+
+    /** These tables are more than the site's cache holds. Each solver still begins with only the pass for its sample. */
+    @Test
+    void aSolverFindsItsTableAfterABurstOfOthers() {
+        try (MomentSite site = new MomentSite(folder, Cellwise.tabulate(300, 700, (_, _) -> random.nextDouble()))) {
+            List<AttemptId> attempts =
+                    Stream.generate(site::newAttempt).limit(32).toList();
+            List<RowExpr> designs = random.doubles(attempts.size(), 2, 3)
+                    .mapToObj(cap -> capped(site, cap))
+                    .toList();
+            for (int job = 0; job < attempts.size(); job++) {
+                site.ask(
+                                attempts.get(job),
+                                THRESHOLD,
+                                new Fragment.Moments(ALL, designs.get(job), designs.get(job), RowExpr.ONE))
+                        .join();
+            }
+            Set<Long> scanned = new HashSet<>();
+            for (int job = 0; job < attempts.size(); job++) {
+                long before = site.scannedBytes();
+                Matrix factor = Matrix.column(random.doubles(700).toArray());
+                var product =
+                        new Fragment.KeptGramProduct(ALL, designs.get(job), designs.get(job), RowExpr.ONE, factor);
+                assertThat(site.ask(attempts.get(job), THRESHOLD, product).join())
+                        .isInstanceOf(Cells.class);
+                scanned.add(site.scannedBytes() - before);
+            }
+            assertThat(scanned).hasSize(1);
         }
     }
 
