@@ -62,12 +62,12 @@ public final class WideRows {
         double[] row(Tile tile, int i);
     }
 
-    public Reader newReader() {
-        return prepared.<Reader>map(PreparedReader::new).orElseGet(() -> asWritten.new Reader()::row);
+    public WideRows.Reader newReader() {
+        return prepared.<WideRows.Reader>map(PreparedReader::new).orElseGet(() -> asWritten.new Reader()::row);
     }
 
     /** Several rows are prepared much faster than one, so it reads ahead while they are asked for in order. */
-    private static final class PreparedReader implements Reader {
+    private static final class PreparedReader implements WideRows.Reader {
         private final PreparedTable table;
         private final int[] places;
         private final boolean inOrder;
