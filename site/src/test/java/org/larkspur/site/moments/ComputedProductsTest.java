@@ -78,7 +78,9 @@ class ComputedProductsTest {
                         .isInstanceOf(Cells.class);
                 scanned.add(site.scannedBytes() - before);
             }
-            assertThat(scanned).hasSize(1);
+            long before = site.scannedBytes();
+            site.answer(new Fragment.Sums(ALL, site.x()));
+            assertThat(scanned).containsExactly(site.scannedBytes() - before);
         }
     }
 
