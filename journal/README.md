@@ -1030,9 +1030,20 @@ One entry for each bug, under its id.
 - [6100](6100-stored-amounts-keep-their-first-currency.md) Stored amounts keep their first currency
 - [6200](6200-a-job-says-whom-it-leaves-out.md) A job says whom it leaves out
 - [6300](6300-K19-a-remainder-must-be-rounding-and-say-nothing.md) K19: a remainder must be rounding, and say nothing of the label
+- [6801](6801-every-answer-is-charged.md) Every answer is charged before it is asked for
+- [6802](6802-a-slow-sites-jobs-give-way.md) A slow site's jobs give way
+- [6803](6803-the-planner-knows-the-widest-table.md) The planner knows the widest table
+- [6700](6700-J1-J2-a-lenders-terms-and-filled-cells.md) A lender's terms bind its range, and filled cells hide nobody
+- [6701](6701-validating-a-joined-score.md) Validating a joined score by waves, and not by a histogram
+- [6000](6000-a-harder-yardstick.md) A harder yardstick, and each job's own caps
+- [6600](6600-attacking-declared-outcomes.md) Declared outcomes, attacked before they were built
+- [6601](6601-leaving-out-lenders-that-cannot-answer.md) Leaving out the lenders that cannot answer
+- [6702](6702-J3-counting-a-cohorts-large-values.md) Counting a cohort's large values in secret, and why a joined logit is still refused
+- [6703](6703-real-keys-and-faults-for-joined-fits.md) Real keys in the generator, and joined fits under the promise checker
 - [6100](6100-stored-amounts-keep-their-first-currency.md) Stored amounts keep their first currency
 - [6000](6000-a-harder-yardstick.md) A harder yardstick, and each job's own caps
 - [6600](6600-attacking-declared-outcomes.md) Declared outcomes, attacked before they were built
 - [6601](6601-leaving-out-lenders-that-cannot-answer.md) Leaving out the lenders that cannot answer
+- [6101](6101-the-prepared-column-in-the-scan.md) The prepared column in the scan
 - [6301](6301-perturb-the-table-and-not-the-cells.md) Perturb the table, and not the cells
 - [6302](6302-one-trip-for-each-iteration.md) One round trip for each iteration
