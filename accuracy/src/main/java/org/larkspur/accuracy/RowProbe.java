@@ -78,7 +78,7 @@ final class RowProbe {
         perturbed.forEach(question -> discontinuitiesOfPerturbedRun.add(
                 Exposure.of(question.fragment(), exposures).discontinuities()));
         for (Question question : own) {
-            if (GateProbe.is(question.fragment()) || question.fragment() instanceof Fragment.LogitFit) {
+            if (GateProbe.asksForADecision(question.fragment()) || question.fragment() instanceof Fragment.LogitFit) {
                 continue;
             }
             Exposure exposure = Exposure.of(question.fragment(), exposures);

@@ -279,6 +279,7 @@ final class OperatorListing {
             case Fragment.LogisticPath _ -> "gradients along a path";
             case Fragment.Curvature _ -> "bound on the curvature";
             case Fragment.LogitFit _ -> "logit fit";
+            case Fragment.Groups _ -> "certified groups";
         };
     }
 

@@ -147,7 +147,7 @@ public final class MeasuredRanges implements RangeObserver {
 
     @Override
     public RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place) {
-        if (GateProbe.is(aggregate)) {
+        if (GateProbe.asksForADecision(aggregate)) {
             return new RangedMatrix.Builder(answer).build();
         }
         AggregateHistory.Entry entry = history.entryOf(aggregate);

@@ -61,6 +61,7 @@ public final class CanonicalText {
             case Fragment.LogisticPath _ -> "logistic gradients along a path";
             case Fragment.Curvature _ -> "bound on the curvature";
             case Fragment.LogitFit _ -> "logit on joined columns";
+            case Fragment.Groups groups -> "groups for " + groups.use() + " of " + groups.levels() + " levels";
         };
         return kind + " over " + fragment.cohort().base();
     }

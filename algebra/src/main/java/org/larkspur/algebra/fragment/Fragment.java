@@ -215,6 +215,53 @@ public sealed interface Fragment {
         }
     }
 
+    /**
+     * The groups that the site has certified for each column, as the cells of a {@code GroupList}. It tells no count.
+     *
+     * @param counted 0/1 columns whose ones and zeros are to be counted in each group, or {@link RowExpr#ONE}
+     * @param levels if it is above 0, the columns are codes from 1 up to this, and a group is any set of them
+     */
+    record Groups(Cohort cohort, RowExpr columns, RowExpr counted, Use use, int levels) implements Fragment {
+        public static final int MOST_INTERVALS = 255;
+        public static final int MOST_LEVELS = 1 << 20;
+        public static final int MOST_LINES = 1 << 21;
+        public static final int CELLS_OF_A_LINE = 5;
+
+        public enum Use {
+            /** No groups, but only each column's gaps, its fill, and whether it can be summed. */
+            FACTS,
+            /** The finest groups whose rows may be counted. */
+            COUNTS,
+            /** The finest by which other columns may be summed or fitted. */
+            SUMS
+        }
+
+        public Groups {
+            if (levels < 0 || levels > MOST_LEVELS || columns.cols() * (1L + mostPieces(use, levels)) > MOST_LINES) {
+                throw new IllegalArgumentException("too long a list of groups");
+            }
+        }
+
+        /** Of one column, with that of its missing cells. */
+        public static int mostPieces(Use use, int levels) {
+            return use == Use.FACTS ? 0 : 1 + (levels > 0 ? levels : MOST_INTERVALS);
+        }
+
+        public int mostPieces() {
+            return mostPieces(use, levels);
+        }
+
+        @Override
+        public List<RowExpr> operands() {
+            return List.of(columns, counted);
+        }
+
+        @Override
+        public Groups with(Cohort cohort, List<RowExpr> operands) {
+            return new Groups(cohort, operands.get(0), operands.get(1), use, levels);
+        }
+    }
+
     /** The operands and the filters. */
     default List<RowExpr> roots() {
         List<RowExpr> roots = new ArrayList<>(operands());
@@ -236,6 +283,7 @@ public sealed interface Fragment {
                         .add(path.terms().lineage());
             case Curvature _ -> Lineage.of("curvature");
             case LogitFit fit -> Lineage.of("logit fit").add(fit.ridge().lineage());
+            case Groups groups -> Lineage.of("groups").add(groups.use().name()).add(groups.levels());
         };
         operands().forEach(operand -> hash.add(operand.lineage()));
         return hash.add(cohort().lineage()).build();
@@ -250,6 +298,7 @@ public sealed interface Fragment {
             case LogisticPath path -> path.points().count();
             case Curvature _ -> 1;
             case LogitFit fit -> fit.design().cols() + 2;
+            case Groups groups -> groups.columns().cols() * (1 + groups.mostPieces());
         };
     }
 
@@ -263,6 +312,7 @@ public sealed interface Fragment {
             case LogisticPath path -> path.design().cols() + 3;
             case Curvature _ -> 3;
             case LogitFit _ -> 1;
+            case Groups _ -> Groups.CELLS_OF_A_LINE;
         };
     }
 }

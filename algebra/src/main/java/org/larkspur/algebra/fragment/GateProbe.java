@@ -42,6 +42,11 @@ public final class GateProbe {
         return reachOf(fragment).isPresent();
     }
 
+    /** Whether the answer is the sites' decision, as a probe's is and a list of groups. */
+    public static boolean asksForADecision(Fragment fragment) {
+        return fragment instanceof Fragment.Groups || is(fragment);
+    }
+
     /** Empty if the fragment is no probe. */
     public static Optional<Reach> reachOf(Fragment fragment) {
         if (fragment instanceof Fragment.Extremes probe

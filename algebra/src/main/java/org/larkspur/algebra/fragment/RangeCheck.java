@@ -92,6 +92,7 @@ public record RangeCheck(Fragment fragment, Scope scope, List<Step> steps, List<
         require(!(fragment instanceof Fragment.Moments
                 || fragment instanceof Fragment.KeptGramProduct
                 || fragment instanceof Fragment.LogisticPath
+                || fragment instanceof Fragment.Groups
                 || fragment instanceof Fragment.Curvature));
         require(allowance.values().length == 1
                 || (allowance.rows() == fragment.resultRows() && allowance.cols() == fragment.resultCols()));

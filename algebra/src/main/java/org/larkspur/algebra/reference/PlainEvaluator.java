@@ -16,6 +16,7 @@ import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Partial;
+import org.larkspur.algebra.groups.GroupList;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.Perturbation;
@@ -45,6 +46,7 @@ public final class PlainEvaluator {
             case Fragment.Cross cross -> new Cells(cross(cross, data));
             case Fragment.LogisticPath path -> new Cells(PlainDescent.path(path, operandsInCohort(path, data)));
             case Fragment.LogitFit _ -> throw new IllegalArgumentException("a fit is made of gradients");
+            case Fragment.Groups groups -> groups(groups, data, 1);
             case Fragment.Curvature curvature -> {
                 List<Matrix> operands = operandsInCohort(curvature, data);
                 yield new Cells(PlainDescent.curvature(operands.get(0), operands.get(1)));
@@ -62,6 +64,17 @@ public final class PlainEvaluator {
     /** Whether every row of the cohort is finite and meets the path's terms, which {@link #evaluate} does not ask. */
     public static boolean meetsTerms(Fragment.LogisticPath path, Map<DatasetName, Matrix> data) {
         return PlainDescent.meetsTerms(path, operandsInCohort(path, data));
+    }
+
+    /** The groups that have at least so many rows. */
+    public static Cells groups(Fragment.Groups asked, Map<DatasetName, Matrix> data, int threshold) {
+        List<Matrix> operands = operandsInCohort(asked, data);
+        Matrix columns = operands.getFirst();
+        return new GroupList(IntStream.range(0, columns.cols())
+                        .mapToObj(col -> tabulate(columns.rows(), 1, (row, _) -> columns.get(row, col)))
+                        .map(column -> PlainGroups.of(column.values(), operands.get(1), asked.levels() > 0, threshold))
+                        .toList())
+                .toCells(asked);
     }
 
     private static RowExpr withOnes(RowExpr expr) {

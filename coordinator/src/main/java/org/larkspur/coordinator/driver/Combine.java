@@ -16,6 +16,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.groups.GroupList;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.dense.Cellwise;
@@ -58,6 +59,7 @@ final class Combine {
             case Fragment.Extremes extremes ->
                 new Combined.Exact(
                         new Reply.Value(extreme(partials.cells(), extremes.greatest() ? BinaryOp.MAX : BinaryOp.MIN)));
+            case Fragment.Groups groups -> new Combined.Exact(new Reply.Value(common(groups, partials.cells())));
             case Fragment.LogitFit _ -> throw new IllegalArgumentException("no site is sent a whole fit");
             case Fragment.Moments moments -> table(moments, partials.tables(), rows);
         };
@@ -74,6 +76,12 @@ final class Combine {
         return Arrays.equals(repeated.magnitudes(), varied.magnitudes()) || !mayBeAGradient(partials.fragment())
                 ? new Combined.Summed(repeated)
                 : new Combined.Summed(varied, Optional.of(Matrix.row(repeated.magnitudes())));
+    }
+
+    private static Matrix common(Fragment.Groups asked, List<Matrix> parts) {
+        List<GroupList> lists =
+                parts.stream().map(part -> GroupList.of(asked, part)).toList();
+        return GroupList.common(asked, lists).toCells(asked).values();
     }
 
     private static Matrix extreme(List<Matrix> parts, BinaryOp function) {

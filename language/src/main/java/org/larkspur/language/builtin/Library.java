@@ -34,6 +34,7 @@ public final class Library {
         Resampling.defineIn(this);
         RowLocations.defineIn(this);
         JoinedFit.defineIn(this);
+        CertifiedBins.defineIn(this);
         Probes.defineIn(this);
         KeyedNumbers.defineIn(this);
         LoopRanges.defineIn(this);

@@ -73,6 +73,8 @@ final class Steering {
             aggregate
                     .operands()
                     .forEach(operand -> selections.put(new Selection(operand, line), "a minimum or maximum"));
+        } else if (fragment instanceof Fragment.Groups) {
+            aggregate.operands().forEach(operand -> selections.put(new Selection(operand, line), "a list of groups"));
         }
     }
 

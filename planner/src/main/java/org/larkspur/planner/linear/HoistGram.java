@@ -74,6 +74,7 @@ public final class HoistGram {
                     Fragment.KeptGramProduct _,
                     Fragment.LogisticPath _,
                     Fragment.LogitFit _,
+                    Fragment.Groups _,
                     Fragment.Curvature _ -> Optional.empty();
         };
     }

@@ -117,6 +117,7 @@ public final class CrossSiteRefusal {
             case Fragment.Sums _ -> "sum";
             case Fragment.Extremes _ -> "minimum or maximum";
             case Fragment.LogitFit _ -> "fit";
+            case Fragment.Groups _ -> "list of groups";
             case Fragment.Cross _,
                     Fragment.Moments _,
                     Fragment.KeptGramProduct _,

@@ -52,7 +52,7 @@ public final class SplitTerms {
     /** Demands that settle this one between them, or none if it is no such sum. */
     public static List<Demand> of(Demand demand, SiteGroups groups, Rounding rounding) {
         Fragment fragment = demand.fragment();
-        if (fragment instanceof Fragment.Extremes) {
+        if (fragment instanceof Fragment.Extremes || fragment instanceof Fragment.Groups) {
             return List.of();
         }
         List<RowExpr> operands = fragment.operands();

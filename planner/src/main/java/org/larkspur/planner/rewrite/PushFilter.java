@@ -58,7 +58,7 @@ public final class PushFilter implements Rule {
 
     @Override
     public Fragment apply(Fragment fragment) {
-        if (fragment instanceof Fragment.Extremes || isCheapAnyway(fragment)) {
+        if (fragment instanceof Fragment.Extremes || fragment instanceof Fragment.Groups || isCheapAnyway(fragment)) {
             return fragment;
         }
         Set<RowExpr> found = Set.of();

@@ -42,6 +42,10 @@ final class Fragments {
             case Fragment.LogisticPath path -> wire.setLogisticPath(encode(path.points(), path.terms()));
             case Fragment.LogitFit _ -> throw new IllegalArgumentException("no site is sent a whole fit");
             case Fragment.Curvature _ -> wire.setCurvature(NOTHING);
+            case Fragment.Groups groups ->
+                wire.setGroups(Wire.Groups.newBuilder()
+                        .setUse(Wire.Groups.Use.valueOf(groups.use().name()))
+                        .setLevels(groups.levels()));
         };
     }
 
@@ -100,6 +104,13 @@ final class Fragments {
                         pointsOf(wire.getLogisticPath()),
                         termsOf(wire.getLogisticPath()));
             case CURVATURE -> new Fragment.Curvature(cohort, operand.apply(0), operand.apply(1));
+            case GROUPS ->
+                new Fragment.Groups(
+                        cohort,
+                        operand.apply(0),
+                        operand.apply(1),
+                        Fragment.Groups.Use.valueOf(wire.getGroups().getUse().name()),
+                        wire.getGroups().getLevels());
             case KIND_NOT_SET -> throw new IllegalArgumentException("a fragment of no kind");
         };
         require(fragment.operands().size() == wire.getOperandsCount(), "too many operands");

@@ -60,6 +60,7 @@ final class ColumnRule {
                     Fragment.Extremes _,
                     Fragment.LogisticPath _,
                     Fragment.Curvature _,
+                    Fragment.Groups _,
                     Fragment.LogitFit _ -> List.of();
         };
         Table first = firstBeside(fragment.cohort().base());

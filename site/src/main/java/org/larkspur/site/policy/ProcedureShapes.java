@@ -195,7 +195,7 @@ final class ProcedureShapes implements Screen {
         return switch (fragment) {
             case Fragment.Sums _, Fragment.Cross _, Fragment.Moments _, Fragment.KeptGramProduct _ -> true;
             case Fragment.LogisticPath _, Fragment.Curvature _, Fragment.LogitFit _ -> signature.curves();
-            case Fragment.Extremes _ -> signature.comparisons();
+            case Fragment.Extremes _, Fragment.Groups _ -> signature.comparisons();
         };
     }
 

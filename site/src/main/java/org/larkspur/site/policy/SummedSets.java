@@ -78,7 +78,7 @@ final class SummedSets {
         }
         List<RecipeColumn> others = new ArrayList<>();
         switch (fragment) {
-            case Fragment.Sums _ -> {}
+            case Fragment.Sums _, Fragment.Groups _ -> {}
             // Enough of the site's rows share any other extreme, and no difference of two gives a sum.
             case Fragment.Extremes _ -> left.removeIf(column -> !isTest(column));
             case Fragment.Cross _, Fragment.KeptGramProduct _ -> right = columnsOf(operands.get(1));

@@ -43,8 +43,11 @@ final class SummationPlanner {
             case Fragment.Cross cross -> cross(cross.left(), cross.right());
             case Fragment.Extremes extremes -> List.of(new ExtremeSearch(extremes));
             case Fragment.LogisticPath path -> List.of(path(path));
-            case Fragment.Moments _, Fragment.KeptGramProduct _, Fragment.Curvature _, Fragment.LogitFit _ ->
-                throw new IllegalArgumentException("not a plain aggregate");
+            case Fragment.Moments _,
+                    Fragment.KeptGramProduct _,
+                    Fragment.Curvature _,
+                    Fragment.LogitFit _,
+                    Fragment.Groups _ -> throw new IllegalArgumentException("not a plain aggregate");
         };
     }
 

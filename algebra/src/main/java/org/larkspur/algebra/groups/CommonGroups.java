@@ -1,0 +1,111 @@
+package org.larkspur.algebra.groups;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.fragment.Fragment;
+
+/**
+ * Combines several sites' groups of one column. Groups are joined only where their pieces overlap, so a site costs the others no
+ * edge in a range where it has no rows.
+ */
+final class CommonGroups {
+    /** Every site's pieces in the order of their values, with a number of its own for each site's group. */
+    private final List<Piece> pieces = new ArrayList<>();
+    /** Each group points to one that it has joined, or to itself. */
+    private final int[] joined;
+
+    private CommonGroups(List<ColumnGroups> sites) {
+        int groups = 0;
+        for (ColumnGroups site : sites) {
+            Map<Integer, Integer> own = new HashMap<>();
+            for (Piece piece : site.pieces()) {
+                own.putIfAbsent(piece.group(), groups + own.size());
+                pieces.add(piece.in(own.get(piece.group())));
+            }
+            groups += own.size();
+        }
+        pieces.sort(Comparator.comparingDouble(Piece::floor).thenComparingDouble(Piece::high));
+        joined = IntStream.range(0, groups).toArray();
+    }
+
+    /** Each group of a number has one piece of values at most. Levels need not be neighbours. */
+    static ColumnGroups of(List<ColumnGroups> sites, boolean areLevels) {
+        CommonGroups common = new CommonGroups(sites);
+        List<Piece> apart = common.withOverlapsJoined();
+        double[] fills = sites.stream()
+                .mapToDouble(ColumnGroups::fill)
+                .filter(fill -> !Double.isNaN(fill))
+                .distinct()
+                .toArray();
+        return new ColumnGroups(
+                common.renumbered(areLevels ? apart : common.asIntervals(apart)),
+                sites.stream()
+                        .map(ColumnGroups::gaps)
+                        .max(Comparator.naturalOrder())
+                        .orElseThrow(),
+                fills.length == 1 ? fills[0] : Double.NaN,
+                sites.stream().allMatch(ColumnGroups::summable));
+    }
+
+    private List<Piece> withOverlapsJoined() {
+        List<Piece> apart = new ArrayList<>();
+        for (Piece piece : pieces) {
+            if (!apart.isEmpty() && overlap(apart.getLast(), piece)) {
+                apart.add(union(apart.removeLast(), piece));
+            } else {
+                apart.add(piece);
+            }
+        }
+        return apart;
+    }
+
+    private static boolean overlap(Piece first, Piece second) {
+        return first.isGaps() || second.floor() < first.high() || second.high() == first.high();
+    }
+
+    /** Joins each group's pieces with all that lie between them, and then neighbours until the list is short enough. */
+    private List<Piece> asIntervals(List<Piece> apart) {
+        List<Piece> numbers = apart.stream().filter(piece -> !piece.isGaps()).toList();
+        Map<Integer, Integer> lastOf = new HashMap<>();
+        IntStream.range(0, numbers.size()).forEach(at -> lastOf.put(rootOf(numbers.get(at)), at));
+        int[] reach =
+                numbers.stream().mapToInt(piece -> lastOf.get(rootOf(piece))).toArray();
+        int together = Math.ceilDiv(Math.max(1, numbers.size()), Fragment.Groups.MOST_INTERVALS);
+        List<Piece> intervals = new ArrayList<>();
+        for (int at = 0, end = -1; at < numbers.size(); at++) {
+            boolean continues = at <= end || at % together != 0;
+            intervals.add(continues ? union(intervals.removeLast(), numbers.get(at)) : numbers.get(at));
+            end = Math.max(end, reach[at]);
+        }
+        apart.stream().filter(Piece::isGaps).forEach(intervals::add);
+        return intervals;
+    }
+
+    private Piece union(Piece first, Piece second) {
+        joined[rootOf(second)] = rootOf(first);
+        if (first.isGaps() || (first.low() == second.low() && first.high() == second.high() && first.isOneValue())) {
+            return first;
+        }
+        double mode = first.mode() == second.mode() ? first.mode() : Double.NaN;
+        return new Piece(first.group(), first.floor(), Math.max(first.high(), second.high()), mode);
+    }
+
+    private int rootOf(Piece piece) {
+        int group = piece.group();
+        while (joined[group] != group) {
+            joined[group] = joined[joined[group]];
+            group = joined[group];
+        }
+        return group;
+    }
+
+    private List<Piece> renumbered(List<Piece> some) {
+        Map<Integer, Integer> numbers = new HashMap<>();
+        some.forEach(piece -> numbers.putIfAbsent(rootOf(piece), numbers.size()));
+        return some.stream().map(piece -> piece.in(numbers.get(rootOf(piece)))).toList();
+    }
+}
