@@ -110,6 +110,11 @@ def warn(variable: Variable, problem: str, detail: str) -> None:
             f"the quantiles of '{variable.name}' rank its gaps as high values, since some segment, fold or append has "
             "too few gaps to count. Their bounds hold, but their estimates may be too high."
         )
+    elif problem == "takes the certified fill":
+        _arguments.warn(
+            f"the gaps of '{variable.name}' are filled with {edge_text(float(detail), variable.kind)}: some lender has "
+            'only a few of them, and takes no other fill. Give impute="fixed" to accept that without this warning.'
+        )
     elif problem == "has a rare value":
         _arguments.warn(
             f"'{variable.name}' has only one bin, since more would single out the handful of rows with a rare value "
@@ -122,7 +127,7 @@ def warn(variable: Variable, problem: str, detail: str) -> None:
         _arguments.warn(f"bins were merged: {_inseparable(variable, detail)}. {KEEP_APART}")
     elif problem == "has numbers beyond the last edge":
         _arguments.warn(
-            f"many values of '{variable.name}' are beyond 1e15 in size, where bins are not divided. "
+            f"many values of '{variable.name}' are beyond 1e17 in size, where bins are not divided. "
             f'Scale it, as in "({variable.expression}) / 1e9". {IF_DERIVED}'
         )
     elif problem == "is not clipped":
@@ -208,6 +213,11 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
                 f"or nearly the same as in another column, and sites that approve their scripts then take no fill but {fixed}",
                 f'Give impute="fixed" to fill them with {fixed}. Or bin the column with encoding="woe" or "onehot", '
                 "or leave out that lender, or ask its owner to fill the gaps.",
+            )
+        case "has a few gaps, and no common fill":
+            return TooFewRows(
+                f"the gaps of '{name}' cannot be filled: several lenders have only a few of them, and each takes a fill of its own",
+                'Bin the column with encoding="woe" or "onehot", or leave out such a lender, or ask its owner to fill the gaps.',
             )
         case "has levels that cannot be kept apart":
             remedy = "Give merge_levels=True to let them share a coefficient."

@@ -14,7 +14,7 @@ from ._selection import Variable
 from ._snapshot import Snapshot
 from .job import Result
 
-COLUMNS_IN_A_JOB = {"describe": 64, "woe": 16}
+COLUMNS_IN_A_JOB = {"describe": 64, "woe": 64}
 JOBS_AT_ONCE = 8
 
 T = TypeVar("T")
@@ -87,7 +87,7 @@ class Call:
     def run_by_columns(
         self, procedure: str, variables: Sequence[Variable], args: Mapping[str, Any]
     ) -> list[tuple[Sequence[Variable], Result]]:
-        """Many columns take several jobs side by side, since each job's searches have only one of a coordinator's cores."""
+        """Many columns take several jobs side by side, since each job has only one of a coordinator's cores."""
 
         def run(some: Sequence[Variable]) -> tuple[Sequence[Variable], Result]:
             own = copy.copy(self)

@@ -63,6 +63,7 @@ class Client:
 
     count = summaries.count
     describe = summaries.describe
+    usable = summaries.usable
     quantiles = summaries.quantiles
     histogram = summaries.histogram
     means = summaries.means

@@ -116,6 +116,6 @@ def _evidence(call: Call, variables: list[Variable], label: str, bins: Bins, mon
         _arguments.warn(
             f"no two bins of {', '.join(whole)} have 50 rows of each class at every lender, "
             "or they nearly repeat the bins of an earlier column, "
-            "so an information value of 0 says nothing of them"
+            "so an information value of 0 says nothing of them. Owners who declare the label under `outcomes` allow finer bins"
         )
     return found

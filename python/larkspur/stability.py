@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import errors
-from ._bins import Bin, Bins, Cell, bin_arguments, edges_of, inner_edges, listed, listed_cells
+from ._bins import Bin, Bins, Cell, bin_arguments, edges_of, inner_edges, listed, listed_cells, warn_if_moved
 from ._labels import Matrix
 from ._library import Call, unpacked
 from ._selection import Selection, Variable
@@ -20,6 +20,8 @@ if TYPE_CHECKING:
     from .client import Client
 
 WIDEN = "widen the cohorts, or leave out the smallest lender"
+NARROW = 0.05
+"""A wanted edge moves to an end of the certified bin that it cuts, if that holds at most this share of each cohort."""
 
 
 @dataclass(frozen=True, repr=False)
@@ -78,13 +80,13 @@ def compare(result: Result, variable: Variable, bins: Bins) -> Stability:
     with np.errstate(divide="ignore"):
         terms = (actual - expected) * np.log(actual / expected)
     index, wide = float(terms.sum()), result["too wide"].ravel()
-    edges = sorted(edges_of(bins))
-    if refused := [edge for edge in edges if any(cell.span[0] < edge < cell.span[1] for cell in cells if cell.bin.is_interval)]:
-        raise errors.TooFewRows(
-            f"the sites cannot count both cohorts of '{variable.name}' at {listed(refused)}",
-            _remedy([cell.bin for cell in listed_cells(unpacked(result["nearest"]))]),
-        )
-    parts = _at_edges(cells, edges)
+    edges = edges_of(bins)
+    parts = _at_edges(cells, sorted(edges))
+    cut = dict(zip(edges, result["cut"].ravel(), strict=True)) if edges else {}
+    if refused := [edge for edge, share in cut.items() if share > NARROW]:
+        raise errors.TooFewRows(f"the sites cannot count both cohorts of '{variable.name}' at {listed(refused)}", _remedy(parts))
+    if any(cut.values()):
+        warn_if_moved(bins, parts)
     # No finer bins could raise an infinite index.
     if wide.any() and index < math.inf:
         raise _too_wide(variable, parts, shares.max(axis=0) * wide, index)
@@ -99,10 +101,10 @@ def compare(result: Result, variable: Variable, bins: Bins) -> Stability:
 
 
 def _at_edges(cells: Sequence[Cell], edges: Sequence[float]) -> list[Bin]:
-    """Each edge becomes the wanted one that parts the same rows."""
+    """Each edge becomes a wanted one, if that parts the same rows."""
     parts = [cell.bin for cell in cells]
-    for at in range(1, sum(part.is_interval for part in parts) if edges else 0):
-        edge = next(edge for edge in edges if edge >= cells[at - 1].span[1])
+    for at in range(1, sum(part.is_interval for part in parts)):
+        edge = next((edge for edge in edges if cells[at - 1].span[1] <= edge <= cells[at].span[0]), parts[at].lower)
         parts[at - 1 : at + 1] = replace(parts[at - 1], upper=edge), replace(parts[at], lower=edge)
     return parts
 

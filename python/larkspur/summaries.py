@@ -1,7 +1,7 @@
 """Summaries of a cohort's columns. They are methods of `Client`."""
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -16,6 +16,8 @@ from .job import Result
 
 if TYPE_CHECKING:
     from .client import Client
+
+GAPS = ("none", "many", "few")
 
 
 @restarting
@@ -35,7 +37,10 @@ def describe(
     where: str | None = None,
     percentiles: Sequence[float] = (0.25, 0.5, 0.75),
 ) -> Any:
-    """A row for each column. A statistic that some site would refuse is NaN, and is listed under "withheld"."""
+    """A row for each column. A statistic that some site would refuse is NaN, and is listed under "withheld".
+
+    "reason" says why.
+    """
     shares = _shares("percentiles", percentiles)
     call = Call(Snapshot(client), dataset, where)
     variables = call.selection.variables(columns)
@@ -46,6 +51,33 @@ def describe(
     frame |= {name: [float(row.get(name, math.nan)) for row in rows] for name in numbers}
     frame["top"] = [row.get("top", "") for row in rows]
     frame["withheld"] = [", ".join(name for name in numbers if math.isnan(row.get(name, 0))) for row in rows]
+    frame["reason"] = ["; ".join(_reasons(row, shares)) for row in rows]
+    return table(frame, [variable.name for variable in variables])
+
+
+@restarting
+def usable(client: "Client", dataset: str, columns: Columns = None, *, where: str | None = None) -> Any:
+    """A row for each column: whether it can be "summed" in the cohort and "fitted" with the default options, and if not, why.
+
+    "gaps" is "none", "many" or "few", and "fill" is the only number that the sites take for a few. It takes one round trip.
+    """
+    call = Call(Snapshot(client), dataset, where)
+    variables = call.selection.variables(columns)
+    summable, gaps, fillable, has_fill, fills, groups = call.run("usable", {"columns": call.columns(variables)})["columns"].T
+    is_text = np.array([variable.kind == "text" for variable in variables])
+    problems = {
+        "the lenders allow only one group of its levels": is_text & (groups < 2),
+        "at some lender a few rows would decide its sums": ~is_text & (summable == 0),
+        "several lenders have a few gaps, and each takes a fill of its own": ~is_text & (fillable == 0),
+    }
+    reasons = ["; ".join(text for text, holds in problems.items() if holds[at]) for at in range(len(variables))]
+    frame = {
+        "summed": ~is_text & (summable == 1),
+        "fitted": [not reason for reason in reasons],
+        "gaps": [GAPS[int(kind)] for kind in gaps],
+        "fill": np.where((has_fill == 1) & ~is_text, fills, math.nan),
+        "reason": reasons,
+    }
     return table(frame, [variable.name for variable in variables])
 
 
@@ -101,6 +133,7 @@ def means(
     variables = _numeric(call, columns)
     if by is None:
         result = call.run("means", {"columns": call.columns(variables)})
+        _warn_of_withheld(variables, unpacked(result["means"]).T)
         whole = _named(variables, unpacked(result["means"]).T, ["count"])
         return table({"count": [round(result["rows"].item())]} | whole, ["all"])
     if isinstance(by, list | tuple):
@@ -116,6 +149,7 @@ def means(
     counts = {cell.bin: int(cell.count) for own in cells for cell in own}
     parts = _lines_of_means(group, shown or {variables[0].name: list(found[0])}, bins)
     columns = [[own.get(part, math.nan) for part in parts] for own in found]
+    _warn_of_withheld(variables, columns)
     taken = ["count"] if group.levels else ["count", "lower", "upper"]
     return bin_table(group, parts, {"count": [counts[part] for part in parts]} | _named(variables, columns, taken))
 
@@ -188,6 +222,33 @@ def _descriptions(variables: Sequence[Variable], result: Result, shares: list[fl
             row |= dict(zip(map(_percent, shares), quantiles[at][:, 0], strict=True))
             row["resolution"] = max(quantiles[at][:, 3], default=0)
         yield row
+
+
+def _reasons(row: Mapping[str, Any], shares: list[float]) -> Iterator[str]:
+    """Why some of a column's statistics are NaN."""
+
+    def lacks(*names: str) -> bool:
+        return any(math.isnan(row.get(name, 0)) for name in names)
+
+    if row["count"] == 0:
+        yield "every cell is missing"
+        return
+    if lacks("count"):
+        yield "some lender has only a few missing cells, or a few others"
+    elif lacks("mean", "std"):
+        yield "at some lender a few rows would decide the sum, or a value is infinite"
+    if lacks("min", "max") and not lacks("count"):
+        yield "at some lender only a few rows have the extreme value"
+    if lacks(*map(_percent, shares)):
+        yield "a quantile lies in a bin that is too wide to place it"
+
+
+def _warn_of_withheld(variables: Sequence[Variable], means: Iterable[Any]) -> None:
+    if names := [f"'{one.name}'" for one, own in zip(variables, means, strict=True) if np.isnan(own).all()]:
+        _arguments.warn(
+            f"the means of {', '.join(names)} are withheld: some lender has only a few gaps, or a few ones or zeros of a "
+            "flag, or a few rows that would decide the sum. Widen `where`, or leave that lender out."
+        )
 
 
 def _numeric(call: Call, columns: Columns) -> list[Variable]:
