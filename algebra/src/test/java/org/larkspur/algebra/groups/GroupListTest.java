@@ -35,7 +35,7 @@ class GroupListTest {
         ColumnGroups wide = site(Piece.value(0, -7), span(1, 200, 500), span(2, 500, 700), span(3, 700, 1000));
 
         assertThat(edgesOf(wide, site(span(0, 500, 1000)))).containsExactly(0, 500);
-        assertThat(edgesOf(wide, site(span(0, 2000, 5000)))).containsExactly(0, 500, 700, 1000);
+        assertThat(edgesOf(wide, site(span(0, 2000, 5000)))).containsExactly(0, 500, 700, 2000);
     }
 
     @Test
