@@ -14,6 +14,7 @@ import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.groups.GroupList;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.library.Procedures;
 import org.larkspur.language.Demand;
@@ -49,6 +50,13 @@ final class Consortium {
     }
 
     private static void combine(Demand demand, List<Answer> answers) {
+        if (demand.fragment() instanceof Fragment.Groups asked && answers.stream().allMatch(Cells.class::isInstance)) {
+            List<GroupList> lists = answers.stream()
+                    .map(answer -> GroupList.of(asked, ((Cells) answer).values()))
+                    .toList();
+            demand.supply(GroupList.common(asked, lists).toCells(asked).values());
+            return;
+        }
         BinaryOp fold = demand.fragment() instanceof Fragment.Extremes extremes
                 ? extremes.greatest() ? BinaryOp.MAX : BinaryOp.MIN
                 : BinaryOp.ADD;
