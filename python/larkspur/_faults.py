@@ -97,8 +97,9 @@ def lost_edges(variable: Variable) -> TooFewRows:
 def warn(variable: Variable, problem: str, detail: str) -> None:
     if problem == "had its levels merged by their order":
         _arguments.warn(
-            f"levels of '{variable.name}' were merged by their order and not by their risk, which cannot be "
-            "estimated across the sites. Check the bins, or group the levels in an expression of your own."
+            f"levels of '{variable.name}' were merged by their order and not by their risk, since some lender has too "
+            "few of a class in one. Check the bins. Owners who declare the label under `outcomes` keep more levels apart, "
+            "unless the column is a partner's."
         )
     elif problem == "has its gaps in an interval":
         _arguments.warn(

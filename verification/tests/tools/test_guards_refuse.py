@@ -51,7 +51,7 @@ def _loans():
     loans["rank"] = np.where(short & (rank == 3), 1, rank)
     for name, first in {"ten": 4_100_200_300, "fifteen": 410_020_030_040_050, "negative": -4_100_200_300_400}.items():
         loans[name] = first + branch
-    return loans.assign(fraction=(41_002_003_000 + branch) / 1e10, huge=1e16 * (branch + 1), thirds=(branch + 1) / 3)
+    return loans.assign(fraction=(41_002_003_000 + branch) / 1e10, huge=1e18 * (branch + 1), thirds=(branch + 1) / 3)
 
 
 LOANS = _loans()
@@ -161,8 +161,8 @@ def test_values_that_differ_in_their_last_digits_have_bins_of_their_own(client, 
     assert_array_equal(client.histogram("loans", column)["count"], LOANS.groupby(column).size())
 
 
-def test_the_search_for_bins_says_where_it_ends(client):
-    with pytest.warns(UserWarning, match="'huge' are beyond 1e15"):
+def test_a_warning_says_where_the_edges_end(client):
+    with pytest.warns(UserWarning, match="'huge' are beyond 1e17"):
         client.histogram("loans", "huge")
 
 

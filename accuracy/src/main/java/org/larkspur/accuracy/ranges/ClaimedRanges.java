@@ -121,6 +121,9 @@ public final class ClaimedRanges implements RangeObserver {
 
     @Override
     public RangedMatrix aggregate(Fragment aggregate, Matrix answer, Place place) {
+        if (aggregate instanceof Fragment.Groups) {
+            return new RangedMatrix.Builder(answer).build();
+        }
         if (wanted.size() == MOST_CLAIMS || answer.values().length > MOST_CELLS_OF_A_CLAIM) {
             throw unproved();
         }

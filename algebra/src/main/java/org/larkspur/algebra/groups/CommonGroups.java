@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.Fragment;
 
@@ -42,7 +44,9 @@ final class CommonGroups {
                 .distinct()
                 .toArray();
         return new ColumnGroups(
-                common.renumbered(areLevels ? apart : common.asIntervals(apart)),
+                common.renumbered(areLevels
+                        ? apart
+                        : common.asIntervals(apart).stream().map(piece -> withMode(piece, sites)).toList()),
                 sites.stream()
                         .map(ColumnGroups::gaps)
                         .max(Comparator.naturalOrder())
@@ -64,7 +68,7 @@ final class CommonGroups {
     }
 
     private static boolean overlap(Piece first, Piece second) {
-        return first.isGaps() || second.floor() < first.high() || second.high() == first.high();
+        return first.isGaps() || second.floor() < first.high() || second.floor() == Double.NEGATIVE_INFINITY;
     }
 
     /** Joins each group's pieces with all that lie between them, and then neighbours until the list is short enough. */
@@ -85,13 +89,26 @@ final class CommonGroups {
         return intervals;
     }
 
+    /** Its mode is the one value, if any, that is the mode of a piece at each site that has rows in it. */
+    private static Piece withMode(Piece joined, List<ColumnGroups> sites) {
+        Set<Double> modes = sites.stream()
+                .map(site -> site.pieces().stream()
+                        .filter(piece -> piece.floor() >= joined.floor() && piece.high() <= joined.high())
+                        .map(Piece::mode)
+                        .collect(Collectors.toSet()))
+                .filter(own -> !own.isEmpty())
+                .reduce((some, more) -> some.stream().filter(more::contains).collect(Collectors.toSet()))
+                .orElse(Set.of());
+        double[] known = modes.stream().mapToDouble(mode -> mode).filter(mode -> !Double.isNaN(mode)).toArray();
+        return new Piece(joined.group(), joined.low(), joined.high(), known.length == 1 ? known[0] : Double.NaN);
+    }
+
     private Piece union(Piece first, Piece second) {
         joined[rootOf(second)] = rootOf(first);
         if (first.isGaps() || (first.low() == second.low() && first.high() == second.high() && first.isOneValue())) {
             return first;
         }
-        double mode = first.mode() == second.mode() ? first.mode() : Double.NaN;
-        return new Piece(first.group(), first.floor(), Math.max(first.high(), second.high()), mode);
+        return new Piece(first.group(), first.floor(), Math.max(first.high(), second.high()), Double.NaN);
     }
 
     private int rootOf(Piece piece) {

@@ -57,6 +57,22 @@ class GroupListTest {
     }
 
     @Test
+    void aHeapStaysTheModeBesideALenderThatPartsItFromItsNeighbours() {
+        ColumnGroups fine = site(Piece.value(0, 0.98), Piece.value(1, 1));
+
+        assertThat(common(0, fine, site(new Piece(0, 0.95, 1, 1))).pieces()).containsExactly(new Piece(0, 0.95, 1, 1));
+        assertThat(common(0, fine, site(span(0, 0.95, 1))).pieces()).containsExactly(span(0, 0.95, 1));
+    }
+
+    @Test
+    void minusInfinityLiesInAPieceThatHasNoLowerEnd() {
+        double lowest = Double.NEGATIVE_INFINITY;
+
+        assertThat(edgesOf(site(Piece.value(0, lowest), span(1, 0, 5)), site(span(0, lowest, 5))))
+                .isEmpty();
+    }
+
+    @Test
     void aFillHoldsOnlyIfTheLendersThatNeedOneAgree() {
         ColumnGroups any = new ColumnGroups(List.of(), Gaps.MANY, NONE, true);
         ColumnGroups fifty = new ColumnGroups(List.of(), Gaps.FEW, 50, true);
