@@ -122,7 +122,7 @@ public final class AuditedTable {
     }
 
     /** A pivot tells of its column's mean, so it goes with the column's sum. */
-    private static MomentTable withheld(MomentTable table, Matrix cells) {
+    static MomentTable withheld(MomentTable table, Matrix cells) {
         double[] left = table.leftPivot().values().clone();
         double[] right = table.rightPivot().values().clone();
         Arrays.setAll(left, i -> Double.isNaN(cells.get(i, right.length)) ? 0 : left[i]);

@@ -1,10 +1,21 @@
 package org.larkspur.gate;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.bounds.Bound;
+import org.larkspur.algebra.fragment.Cells;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.groups.GroupList;
 
 /**
- * Rules 3 and 5, as they bind each part of a site's rows under approvals. They never clear a sum, and can only take one back.
+ * Rules 3 and 5, as they bind each part of a site's rows under approvals. They clear no sum, and only keep one from its pass.
  *
  * @param threshold the fewest rows that may be told apart from the rest
  */
@@ -67,6 +78,10 @@ public record PartRules(int threshold) {
             hiding[rewrite]++;
         }
 
+        public boolean hasEnoughRows() {
+            return rows >= threshold;
+        }
+
         public boolean isThin() {
             return PartRules.this.isThin(rows) || (values != null && hasExceptions(values));
         }
@@ -96,6 +111,40 @@ public record PartRules(int threshold) {
     /** @param rewrites how many of the sum's datasets have had rows dropped, changed or moved */
     public Count newCount(Term term, int rewrites) {
         return new Count(term, rewrites);
+    }
+
+    /** @param smallest the rows of its smallest group, if it has any */
+    public Verdict list(Fragment.Groups asked, GroupList groups, OptionalLong smallest) {
+        if (isThin(smallest.orElse(0))) {
+            return new Verdict.Refused(Refusal.FEW_ROWS_IN_CELL);
+        }
+        return new Cleared(groups.toCells(asked), smallest);
+    }
+
+    /** The count of a {@link Bound} leaves only if it takes in every row, since the others may be few in some part. */
+    public Verdict confirmation(Verdict count, long rowsOfDataset) {
+        return count.answer() instanceof Cells cells && !Bound.isConfirmedBy(cells.values(), rowsOfDataset)
+                ? new Verdict.Refused(Refusal.FEW_ROWS_IN_CELL)
+                : count;
+    }
+
+    /** A table without some columns of each side. */
+    public Verdict without(BitSet left, BitSet right, Verdict table) {
+        if ((left.isEmpty() && right.isEmpty()) || !(table instanceof Cleared cleared)) {
+            return table;
+        }
+        MomentTable whole = (MomentTable) cleared.partial();
+        int rows = whole.cells().rows();
+        int cols = whole.cells().cols();
+        double[] cells = whole.cells().values().clone();
+        Arrays.setAll(cells, at -> left.get(at / cols) || right.get(at % cols) ? Double.NaN : cells[at]);
+        MomentTable less = AuditedTable.withheld(whole, new Matrix(rows, cols, cells));
+        Optional<Matrix> sizes = whole.sizes()
+                .map(all -> Matrix.row(IntStream.range(0, rows + cols)
+                        .mapToDouble(at -> (at < rows ? left.get(at) : right.get(at - rows)) ? 0 : all.values()[at])
+                        .toArray()));
+        return new Cleared(
+                new MomentTable(less.leftPivot(), less.rightPivot(), less.cells(), sizes), cleared.minRows());
     }
 
     public boolean isThin(long rows) {

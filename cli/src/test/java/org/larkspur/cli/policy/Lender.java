@@ -33,6 +33,7 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Verdict;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.site.executor.Evaluator;
+import org.larkspur.site.policy.CertificateFiles;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.policy.PartRule;
 import org.larkspur.site.policy.PolicyChecks;
@@ -91,7 +92,7 @@ final class Lender implements AutoCloseable {
                         true),
                 export(book));
         this.evaluator = new Evaluator(1, 1 << 26, root.resolve("spill"));
-        this.rule = new PartRule(new PolicyChecks(evaluator.workMemory()));
+        this.rule = new PartRule(evaluator, new PolicyChecks(evaluator.workMemory()), CertificateFiles.in(store));
     }
 
     Holding holding() {
@@ -114,12 +115,24 @@ final class Lender implements AutoCloseable {
     List<Answer> answer(List<Fragment> fragments, JobScript script, String call) {
         Work work = new Work(fragments, Set.of());
         int threshold = policy.current().threshold();
-        var gated = evaluator.evaluate(
-                new AttemptId(new JobId("job"), 1), new AnalystId("ann"), store.current(), threshold, work);
-        List<Answer> answers =
-                rule.applyTo(gated, work, 0, script, policy.approvals(), store.current(), threshold).join().stream()
-                        .map(Verdict::answer)
-                        .toList();
+        PartRule.Step step = new PartRule.Step(
+                new AttemptId(new JobId("job"), 1),
+                new AnalystId("ann"),
+                script,
+                policy.approvals(),
+                store.current(),
+                threshold,
+                work,
+                0);
+        List<Answer> answers = rule
+                .answer(
+                        step,
+                        admitted -> evaluator.evaluate(
+                                step.attempt(), step.analyst(), step.snapshot(), threshold, admitted))
+                .join()
+                .stream()
+                .map(Verdict::answer)
+                .toList();
         Matrix cells = new Matrix(
                 book.size(),
                 5,

@@ -125,6 +125,22 @@ public final class Evaluator implements AutoCloseable {
                 });
     }
 
+    /** What {@link #evaluate} would refuse at once, for a check that comes before it. */
+    public List<Optional<Verdict>> inspect(
+            AttemptId attempt, AnalystId analyst, Snapshot snapshot, int threshold, Work work) {
+        KeptValues kept = keptBy(attempt);
+        Rules rules = new Rules(threshold).forPeopleWith(snapshot.rowsPerPerson(work.bases()));
+        Request request = new Request(attempt, analyst, snapshot, rules, kept, kept.noDrafts(), true);
+        return work.fragments().stream()
+                .map(fragment -> Inspection.of(request, fragment).objection())
+                .toList();
+    }
+
+    /** For the site's own consumers. */
+    public Scan passes() {
+        return passes;
+    }
+
     /** Sends each fragment on its way. The plain aggregates of one cohort go together. */
     private CompletableFuture<Void> start(
             Request request,

@@ -10,9 +10,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
@@ -23,12 +25,13 @@ import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.memory.Admission;
+import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.WorkMemory;
+import org.larkspur.site.policy.CertificateFiles;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.policy.PartRule;
 import org.larkspur.site.policy.PolicyChecks;
 import org.larkspur.site.policy.PolicyFile;
-import org.larkspur.site.policy.RaritySearch;
 import org.larkspur.site.policy.Screen;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Pin;
@@ -81,7 +84,6 @@ final class Attempts {
     private final WorkMemory memory;
     private final Admission admission;
     private final Claims claims;
-    private final RaritySearch rarities;
     private final PartRule partRule;
     private long claimedAt;
 
@@ -103,9 +105,7 @@ final class Attempts {
         this.memory = evaluator.workMemory();
         this.admission = new Admission(memory, evaluator::roomForValues);
         this.claims = new Claims(store);
-        PolicyChecks checks = new PolicyChecks(memory);
-        this.rarities = new RaritySearch(checks);
-        this.partRule = new PartRule(checks);
+        this.partRule = new PartRule(evaluator, new PolicyChecks(memory), CertificateFiles.in(store));
         this.clock = clock;
     }
 
@@ -397,7 +397,6 @@ final class Attempts {
             lease.serveUnder(question.approvals());
             Screen screen = lease.script()
                     .under(question.approvals(), reading.snapshot().holdings());
-            boolean passed = lease.script().hasPassed(screen);
             ScreenedWork screening = ScreenedWork.of(
                     request.work(),
                     screen,
@@ -406,25 +405,20 @@ final class Attempts {
                                     request.work(),
                                     question.approvals(),
                                     reading.snapshot().holdings()));
-            CompletableFuture<List<Verdict>> evaluation = evaluator.evaluate(
+            PartRule.Step step = new PartRule.Step(
                     attempt,
                     lease.analyst(),
+                    lease.script(),
+                    question.approvals(),
                     reading.snapshot(),
                     question.threshold(),
                     screening.admitted(),
-                    request.planBytes());
+                    screening.probes().size());
+            KeptValues kept = evaluator.keptBy(attempt);
             verdicts = screening.completed(
-                    partRule.applyTo(
-                            evaluation,
-                            screening.admitted(),
-                            screening.probes().size(),
-                            lease.script(),
-                            question.approvals(),
-                            reading.snapshot(),
-                            question.threshold()),
-                    rarities.objectionTo(passed ? List.of() : screen.rarities(), reading.snapshot()),
+                    partRule.answer(step, admitted -> scan(step, admitted, request.planBytes(), lease, kept)),
                     () -> lease.script().passed(screen));
-            lease.script().chargeRecipesTo(evaluator.keptBy(attempt));
+            lease.script().chargeRecipesTo(kept);
         } catch (RuntimeException | Error e) {
             verdicts = CompletableFuture.failedFuture(e);
         }
@@ -440,5 +434,15 @@ final class Attempts {
             lease.remember(question, verdicts, request.resultCells() * Double.BYTES);
         }
         return verdicts;
+    }
+
+    /** The attempt may have ended, lost its values or got another leader while the policy was checking the step. */
+    private synchronized CompletableFuture<List<Verdict>> scan(
+            PartRule.Step step, Work admitted, long planBytes, Lease lease, KeptValues kept) {
+        if (kept.closed() || !lease.equals(leases.get(step.attempt()))) {
+            throw new CancellationException();
+        }
+        return evaluator.evaluate(
+                step.attempt(), step.analyst(), step.snapshot(), step.threshold(), admitted, planBytes);
     }
 }

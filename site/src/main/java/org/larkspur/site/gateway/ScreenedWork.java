@@ -6,7 +6,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Refusal;
@@ -40,35 +39,23 @@ record ScreenedWork(Work admitted, List<Probe> probes, List<Optional<Verdict>> o
     /**
      * The verdicts on the whole work, given those on what was admitted.
      *
-     * @param rarity refuses the whole work, if one is found
-     * @param probed is told if the rows have passed that search and the probes
+     * @param probed is told if the rows have passed the probes
      */
-    CompletableFuture<List<Verdict>> completed(
-            CompletableFuture<List<Verdict>> evaluation, CompletableFuture<Optional<Refusal>> rarity, Runnable probed) {
-        if (probes.isEmpty()
-                && admitted.fragments().size() == objections.size()
-                && rarity.state() == Future.State.SUCCESS
-                && rarity.resultNow().isEmpty()) {
-            probed.run();
-            return evaluation;
-        }
-        return evaluation.thenCombine(rarity, (evaluated, found) -> merged(evaluated, found, probed));
+    CompletableFuture<List<Verdict>> completed(CompletableFuture<List<Verdict>> evaluation, Runnable probed) {
+        return evaluation.thenApply(evaluated -> merged(evaluated, probed));
     }
 
     private List<Verdict> refused(Refusal refusal) {
         return Collections.nCopies(objections.size(), new Verdict.Refused(refusal));
     }
 
-    private List<Verdict> merged(List<Verdict> evaluated, Optional<Refusal> rarity, Runnable probed) {
+    private List<Verdict> merged(List<Verdict> evaluated, Runnable probed) {
         Iterator<Verdict> next = evaluated.iterator();
         for (Probe probe : probes) {
             Optional<Refusal> objection = probe.objectionAfter(next.next());
             if (objection.isPresent()) {
                 return refused(objection.get());
             }
-        }
-        if (rarity.isPresent()) {
-            return refused(rarity.get());
         }
         probed.run();
         return objections.stream()

@@ -53,7 +53,7 @@ final class Coincidences {
      * Where each test nearly repeats a grouping to which it gives way, or ends a band that nearly repeats a flag. A test that divides
      * no part is left out.
      */
-    Map<RowExpr, Optional<PartTally.Thin>> ofTests(Collection<RowExpr> tests) {
+    Map<RowExpr, Optional<Thin>> ofTests(Collection<RowExpr> tests) {
         Map<RowExpr, BitSet> divided = partsDividedBy(tests);
         Map<RowExpr, BitSet> ofFlags = partsDividedBy(divided.keySet().stream()
                 .flatMap(test -> flagsAgainst(test).stream())
@@ -69,7 +69,7 @@ final class Coincidences {
     }
 
     /** Where each test of a curve or a ratio nearly repeats a grouping of its own columns. */
-    Map<RowExpr, Optional<PartTally.Thin>> ofCurves(Collection<RowExpr> tests) {
+    Map<RowExpr, Optional<Thin>> ofCurves(Collection<RowExpr> tests) {
         return compare(
                 partsDividedBy(tests),
                 (test, parts) -> groupings
@@ -78,7 +78,7 @@ final class Coincidences {
     }
 
     /** Where some union of a column's levels or codes nearly repeats a coarser grouping. */
-    Optional<PartTally.Thin> ofUnions(StoredColumn column) {
+    Optional<Thin> ofUnions(StoredColumn column) {
         Grouping own = groupings.of(column);
         return compare(
                         partsDividedBy(groupings.coarserThan(column)),
@@ -134,9 +134,9 @@ final class Coincidences {
         return both;
     }
 
-    private Map<RowExpr, Optional<PartTally.Thin>> compare(
+    private Map<RowExpr, Optional<Thin>> compare(
             Map<RowExpr, BitSet> divided, BiFunction<RowExpr, BitSet, Stream<OverlapTally>> talliesOf) {
-        Map<RowExpr, Optional<PartTally.Thin>> found = new HashMap<>();
+        Map<RowExpr, Optional<Thin>> found = new HashMap<>();
         Map<RowExpr, List<OverlapTally>> pairs = new HashMap<>();
         try (Workspace.Held memory = workspace.hold(0)) {
             divided.forEach((test, parts) -> {

@@ -1,6 +1,5 @@
 package org.larkspur.site.policy;
 
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -36,14 +35,14 @@ final class ColumnRule {
         this.counts = counts;
     }
 
-    /** @param roots its operands, and those of its filters that are no declared segments */
-    boolean readsNearCopy(Fragment fragment, List<RecipeColumn> roots) {
+    /** Those beneath the roots that nearly repeat an earlier column. */
+    Set<StoredColumn> nearCopiesIn(Fragment fragment, List<RecipeColumn> roots) {
         Table first = firstBeside(fragment.cohort().base());
-        Set<StoredColumn> copies = counts.apply(first).nearCopies(first, snapshot, rules);
-        if (copies.isEmpty()) {
-            return false;
+        Set<StoredColumn> copies = new TreeSet<>(counts.apply(first).nearCopies(first, snapshot, rules));
+        if (!copies.isEmpty()) {
+            copies.retainAll(storedAmong(RecipeColumn.beneath(roots, _ -> false)));
         }
-        return !Collections.disjoint(copies, storedAmong(RecipeColumn.beneath(roots, _ -> false)));
+        return copies;
     }
 
     /**
@@ -64,8 +63,9 @@ final class ColumnRule {
                     Fragment.LogitFit _ -> List.of();
         };
         Table first = firstBeside(fragment.cohort().base());
-        Set<Set<StoredColumn>> pairs =
-                sides.isEmpty() ? Set.of() : counts.apply(first).rarePairs(wholeOf(first), rules, this::isAmount);
+        Set<Set<StoredColumn>> pairs = sides.isEmpty()
+                ? Set.of()
+                : counts.apply(first).rarePairs(Division.wholeOf(snapshot, first), rules, this::isAmount);
         if (pairs.isEmpty()) {
             return false;
         }
@@ -120,11 +120,6 @@ final class ColumnRule {
             Table first = firstBeside(dataset);
             return counts.apply(first).order(first, snapshot, rules);
         });
-    }
-
-    private Division wholeOf(Table table) {
-        return new Division(
-                snapshot, table, Parts.ONE, Parts.ONE, SummedSet.ALL, table.rows(), new TreeSet<>(), List.of());
     }
 
     /** For each column of a recipe, the stored columns in which it is a polynomial. */

@@ -2,7 +2,7 @@ package org.larkspur.site.policy;
 
 import org.larkspur.algebra.fragment.Refusal;
 
-/** Ends the judging of a job's arguments at the first that the policy does not admit. */
+/** Ends a check at the first thing that the policy does not admit. */
 final class Denial extends RuntimeException {
     final Refusal refusal;
 

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.id.DatasetName;
@@ -16,6 +17,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.store.RowHistory;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
+import org.larkspur.site.survey.GroupSurvey;
 
 /**
  * The ways in which other answers could divide the rows of one sum: into parts, and each of those into old rows and new.
@@ -59,6 +61,18 @@ record Division(
 
         /** Ends the count if the rows before this one can change nothing, given that so many parts have rows. */
         boolean endsAt(long row, int partsHeld);
+    }
+
+    static Division wholeOf(Snapshot snapshot, Table table) {
+        return new Division(
+                snapshot, table, Parts.ONE, Parts.ONE, SummedSet.ALL, table.rows(), new TreeSet<>(), List.of());
+    }
+
+    /** For a survey. */
+    GroupSurvey.Strata strata() {
+        long[] firstRows = LongStream.concat(LongStream.of(0), batches.stream().mapToLong(row -> row))
+                .toArray();
+        return new GroupSurvey.Strata(parts.asRecipe(), (int) parts.mostHeld(snapshot), firstRows, rewrites(), end);
     }
 
     /** The gate may then have judged these rows only together with other lenders' ranges. */
@@ -196,7 +210,7 @@ record Division(
     }
 
     /** For the site's owner alone, since it tells where a few rows are. */
-    String placeOf(PartTally.Thin thin) {
+    String placeOf(Thin thin) {
         return "the %srows of '%s'%s"
                 .formatted(
                         thin.firstRow() > 0

@@ -1,5 +1,6 @@
 package org.larkspur.site.policy;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -13,10 +14,14 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.PartRules;
 import org.larkspur.site.store.RowHistory;
 import org.larkspur.site.store.Snapshot;
@@ -24,25 +29,70 @@ import org.larkspur.site.store.Table;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds the {@link Division} in which each of a step's sums is judged, and whether its parts are large enough. */
+/** Finds the {@link Division}s in which a step's fragments are judged, and whether their parts are large enough. */
 final class Divisions {
     private static final Logger LOG = LoggerFactory.getLogger(Divisions.class);
 
     private final Snapshot snapshot;
     private final Segments segments;
+    private final Screen screen;
     private final PartRules rules;
     private final Function<Table, PartCounts> counts;
+    private final Optional<Parts> partsOfJob;
     private final Map<DatasetName, Parts> allSegments = new HashMap<>();
     private final Map<Division, PartCounts.Census> censuses = new HashMap<>();
+    private final Map<RowExpr, Optional<Parts>> cuts = new HashMap<>();
 
-    Divisions(Snapshot snapshot, Segments segments, PartRules rules, Function<Table, PartCounts> counts) {
+    Divisions(
+            Snapshot snapshot, Segments segments, Screen screen, PartRules rules, Function<Table, PartCounts> counts) {
         this.snapshot = snapshot;
         this.segments = segments;
+        this.screen = screen;
         this.rules = rules;
         this.counts = counts;
+        this.partsOfJob = screen.conditions()
+                .map(all -> all.stream()
+                        .flatMap(condition -> segments.cutBy(condition).stream())
+                        .reduce(Parts.ONE, Parts::and));
     }
 
-    Division of(Fragment fragment, Parts parts, Collection<RowExpr> cohort) {
+    static List<RowExpr> conjunctsOf(Cohort cohort) {
+        List<RecipeColumn> filters = cohort.filters().stream()
+                .map(filter -> RecipeColumn.of(filter, 0))
+                .toList();
+        return RecipeColumn.beneath(filters, step -> !step.is(BinaryOp.AND)).stream()
+                .filter(step -> !step.is(BinaryOp.AND))
+                .map(RecipeColumn::recipe)
+                .toList();
+    }
+
+    Selection of(Fragment fragment) {
+        List<RowExpr> others = new ArrayList<>(conjunctsOf(fragment.cohort()));
+        Set<RowExpr> declared =
+                others.stream().filter(filter -> cutBy(filter).isPresent()).collect(Collectors.toSet());
+        others.removeIf(filter -> declared.contains(filter) || filter.op() instanceof RowOp.HeldBy);
+        Parts own = declared.stream().map(filter -> cutBy(filter).orElseThrow()).reduce(Parts.ONE, Parts::and);
+        return new Selection(
+                declared,
+                others,
+                of(fragment, own, declared),
+                of(
+                        fragment,
+                        partsOfJob.orElse(own),
+                        Stream.concat(declared.stream(), screen.cohort().stream())
+                                .toList()));
+    }
+
+    /** A plan may make a filter of a bin or a label. That cuts no segments, even where it happens to follow them. */
+    private Optional<Parts> cutBy(RowExpr filter) {
+        return cuts.computeIfAbsent(
+                filter,
+                _ -> segments.cutBy(filter)
+                        .filter(own ->
+                                partsOfJob.stream().allMatch(all -> all.and(own).equals(all))));
+    }
+
+    private Division of(Fragment fragment, Parts parts, Collection<RowExpr> cohort) {
         DatasetName base = fragment.cohort().base();
         Table table = snapshot.tables().get(base);
         SortedMap<DatasetName, RowHistory> histories = new TreeMap<>();
@@ -66,8 +116,12 @@ final class Divisions {
                         snapshot, table, own, all, taken, table.rows(), batches, List.copyOf(histories.keySet())));
     }
 
-    Optional<PartTally.Thin> tooSmallIn(Division division) {
-        return censusOf(division).thin().filter(thin -> isDenied(division, thin));
+    /** If one of its parts is too small for any sum. */
+    Optional<Refusal> objectionTo(Division division) {
+        return censusOf(division)
+                .thin()
+                .filter(thin -> isDenied(division, thin))
+                .map(thin -> thin.isOfNewRows() ? Refusal.SMALL_BATCH : Refusal.SMALL_SEGMENT);
     }
 
     int partsHeldIn(Division division) {
@@ -92,7 +146,7 @@ final class Divisions {
     }
 
     /** A whole table needs only the threshold. */
-    private static boolean isDenied(Division division, PartTally.Thin thin) {
+    private static boolean isDenied(Division division, Thin thin) {
         return thin.isOfNewRows() || !division.parts().equals(Parts.ONE);
     }
 }

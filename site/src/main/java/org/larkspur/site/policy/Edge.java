@@ -3,54 +3,51 @@ package org.larkspur.site.policy;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.DoubleStream;
-import java.util.stream.Stream;
-import org.larkspur.algebra.Lineage;
-import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.groups.RoundNumbers;
 
 /**
- * The test {@code variable <= at}. All numbers form one binary search tree, in which each divides the range between two rounder
- * ones: 50 divides (0, 100], 70 divides (50, 100], and 75 divides (70, 80]. An edge needs enough rows in both halves of its
- * range. Of two edges, one lies outside the other's range, so a whole half lies between them.
+ * The test {@code value <= at}. All numbers form one binary search tree, that of {@link RoundNumbers}. An edge needs enough rows in
+ * both halves of its range. Of two edges, one lies outside the other's range, so a whole half lies between them. Any two edges that
+ * some rows allow thus differ in none of those rows or in enough, and the site needs no record of the bins that it has released.
  *
- * @param cuts where the variable's declared segments begin. They are edges too, and every other must keep clear of them
+ * @param cuts where the value's declared segments begin. They are edges too, and every other must keep clear of them
  */
-record Edge(RowExpr variable, double at, List<Double> cuts) implements Split {
+record Edge(double at, double low, double high, List<Double> cuts) {
     /** By a number's last digit, how many units of that digit its range reaches towards zero, and away from it. */
     private static final int[] INWARD = {0, 1, 2, 1, 1, 5, 1, 2, 1, 1};
 
     private static final int[] OUTWARD = {0, 1, 3, 2, 1, 5, 1, 3, 2, 1};
-    /** A range that would end beyond this has no end. */
-    private static final double FARTHEST = 1e17;
 
-    @Override
-    public Lineage lineage() {
-        return Lineage.of("edge").add(variable.lineage()).add(at + " " + cuts).build();
+    /** Gives how many of some rows have a value up to a bound. */
+    interface Rows {
+        long upTo(double bound);
+
+        private long between(double one, double other) {
+            return Math.abs(upTo(other) - upTo(one));
+        }
     }
 
-    @Override
-    public DoubleStream bounds() {
-        return Stream.of(rounder(-1), rounder(1), declared()).flatMapToDouble(some -> some);
+    Edge(double at, List<Double> cuts) {
+        this(at, endOfRange(at, -1), endOfRange(at, 1), cuts);
     }
 
-    @Override
-    public boolean isAllowedBy(Distribution rows, Distribution counted, int threshold) {
+    /** @param counted those of the rows that count towards the threshold */
+    boolean isAllowedBy(Rows rows, Rows counted, int threshold) {
         long below = rows.upTo(at);
         if (below == 0 || below == rows.upTo(Double.POSITIVE_INFINITY)) {
             return true;
         }
         boolean isDeclared = declared().anyMatch(cut -> rows.upTo(cut) == below);
         // Numbers with no row between them are the same edge.
-        DoubleStream same = DoubleStream.concat(
-                rounder(-1).takeWhile(edge -> rows.upTo(edge) == below),
-                rounder(1).takeWhile(edge -> rows.upTo(edge) == below));
-        return (isDeclared || same.anyMatch(edge -> fillsBothHalves(edge, counted, threshold)))
+        boolean isOnTheTree = isDeclared
+                || fillsBothHalves(counted, threshold)
+                || DoubleStream.concat(
+                                rounder(low, -1).takeWhile(edge -> rows.upTo(edge) == below),
+                                rounder(high, 1).takeWhile(edge -> rows.upTo(edge) == below))
+                        .anyMatch(edge -> new Edge(edge, cuts).fillsBothHalves(counted, threshold));
+        return isOnTheTree
                 && (isDeclared ? cuts.stream().mapToDouble(Math::nextDown) : declared())
                         .allMatch(cut -> rows.upTo(cut) == below || counted.between(at, cut) >= threshold);
-    }
-
-    @Override
-    public boolean isSettledBy(Distribution rows, int threshold) {
-        return fillsBothHalves(at, rows, threshold) && declared().allMatch(cut -> rows.between(at, cut) >= threshold);
     }
 
     /** A cohort may take the rows that lie on a cut, or leave them. */
@@ -58,14 +55,13 @@ record Edge(RowExpr variable, double at, List<Double> cuts) implements Split {
         return cuts.stream().flatMapToDouble(cut -> DoubleStream.of(Math.nextDown(cut), cut));
     }
 
-    /** The edge, and then its ancestors on one side. */
-    private DoubleStream rounder(int side) {
-        return DoubleStream.iterate(at, Double::isFinite, edge -> endOfRange(edge, side));
+    /** An edge, and then its ancestors on one side. */
+    private static DoubleStream rounder(double first, int side) {
+        return DoubleStream.iterate(first, Double::isFinite, edge -> endOfRange(edge, side));
     }
 
-    private static boolean fillsBothHalves(double edge, Distribution rows, int threshold) {
-        return rows.between(endOfRange(edge, -1), edge) >= threshold
-                && rows.between(edge, endOfRange(edge, 1)) >= threshold;
+    private boolean fillsBothHalves(Rows rows, int threshold) {
+        return rows.between(low, at) >= threshold && rows.between(at, high) >= threshold;
     }
 
     /** @param side -1 for the lower end, and 1 for the upper */
@@ -75,7 +71,7 @@ record Edge(RowExpr variable, double at, List<Double> cuts) implements Split {
         long units = (side == number.signum() ? OUTWARD : INWARD)[digit];
         double end =
                 number.add(BigDecimal.valueOf(side * units, number.scale())).doubleValue();
-        if (edge == 0 || side * end > FARTHEST) {
+        if (edge == 0 || side * end > RoundNumbers.LARGEST) {
             return side * Double.POSITIVE_INFINITY;
         }
         return end == edge ? Math.nextAfter(edge, side * Double.POSITIVE_INFINITY) : end;

@@ -7,7 +7,7 @@ import org.larkspur.algebra.rows.RowExpr;
 sealed interface Grouping {
     RowExpr recipe();
 
-    /** A text or a flag, with codes as in a {@link LevelSet}. */
+    /** A text or a flag, with its {@link Codes}. */
     record Levels(RowExpr recipe, int first, int gaps) implements Grouping {}
 
     /** A number, which may be cut at any {@link Edge}. */

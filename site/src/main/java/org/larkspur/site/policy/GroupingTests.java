@@ -10,7 +10,7 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.site.store.Snapshot;
 
 /** Reads from recipes the bins, edges, levels and flags of one column by which other columns are summed or counted. */
-record GroupingTests(Splits splits, Snapshot snapshot, Segments segments) {
+record GroupingTests(Splits splits, Snapshot snapshot) {
     /** Whether the sum of this recipe tells more than one variable's own distribution. */
     boolean mixesColumns(RecipeColumn root) {
         return !isOfOneVariable(root) && root.storedBeneath().size() > 1;
@@ -32,8 +32,8 @@ record GroupingTests(Splits splits, Snapshot snapshot, Segments segments) {
                 .forEach(test -> tests.add(
                         test.stored().isPresent() ? test.recipe().zip(BinaryOp.EQUAL, RowExpr.ONE) : test.recipe()));
         for (Split split :
-                splits.beneath(found.stream().filter(test -> !hasLevels(test)).toList(), snapshot, segments)) {
-            if (split instanceof Edge(RowExpr variable, double at, var _)) {
+                splits.beneath(found.stream().filter(test -> !hasLevels(test)).toList(), snapshot)) {
+            if (split instanceof Split.AtEdge(RowExpr variable, double at)) {
                 tests.add(variable.zip(BinaryOp.LESS_OR_EQUAL, RowExpr.constant(at)));
                 if (RecipeColumn.of(variable, 0).storedBeneath().stream()
                         .anyMatch(column -> column.gapsIn(snapshot) >= SitePolicy.LEAST_THRESHOLD)) {

@@ -83,11 +83,7 @@ public final class JobScript {
                 .toList();
     }
 
-    /** Whether the rows have passed the screen's probes, and have none of its rarities. */
-    public synchronized boolean hasPassed(Screen asked) {
-        return probed && asked.equals(screen);
-    }
-
+    /** The rows have passed the screen's probes. */
     public synchronized void passed(Screen asked) {
         probed |= asked.equals(screen);
     }

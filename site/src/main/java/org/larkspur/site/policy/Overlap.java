@@ -147,9 +147,8 @@ final class Overlap {
             int[] ofCode = IntStream.rangeClosed(0, gaps)
                     .map(code -> Arrays.binarySearch(values, code == gaps ? Double.NaN : code))
                     .toArray();
-            places =
-                    LevelSet.poolOf(first, gaps, code -> rowsAt(ofCode[code]), code -> ofCode[code] >= 0, threshold)
-                            .stream()
+            places = new Codes(first, gaps)
+                    .pool(code -> rowsAt(ofCode[code]), code -> ofCode[code] >= 0, threshold).stream()
                             .map(code -> ofCode[code]);
         }
         return places.collect(BitSet::new, BitSet::set, BitSet::or);
@@ -176,10 +175,12 @@ final class Overlap {
         if (distance > 0 || low.rows == low.gaps || high.rows == high.gaps) {
             return distance > 0 && distance <= most;
         }
-        Edge edge = new Edge(bins.recipe(), Math.clamp(-low.negatedHighest.kept[0], -1e300, 1e300) + 0.0, bins.cuts());
-        Distribution around = new Distribution(edge.bounds(), false);
-        low.negatedHighest.stream().forEach(value -> around.add(-value));
-        high.lowest.stream().forEach(around::add);
+        Edge edge = new Edge(Math.clamp(-low.negatedHighest.kept[0], -1e300, 1e300) + 0.0, bins.cuts());
+        double[] values = DoubleStream.concat(low.negatedHighest.stream().map(value -> -value), high.lowest.stream())
+                .toArray();
+        Edge.Rows around = bound -> bound == Double.NEGATIVE_INFINITY
+                ? 0
+                : DoubleStream.of(values).filter(value -> value <= bound).count();
         return !edge.isAllowedBy(around, around, threshold);
     }
 

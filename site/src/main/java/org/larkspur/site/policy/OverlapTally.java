@@ -13,7 +13,7 @@ final class OverlapTally implements Division.Tally {
     private final Grouping other;
     private final int threshold;
     private final BitSet open;
-    private Optional<PartTally.Thin> near = Optional.empty();
+    private Optional<Thin> near = Optional.empty();
 
     /** By part, and held only while rows are added. */
     private Overlap[] overlaps;
@@ -26,7 +26,7 @@ final class OverlapTally implements Division.Tally {
         this.open = (BitSet) parts.clone();
     }
 
-    Optional<PartTally.Thin> near() {
+    Optional<Thin> near() {
         return near;
     }
 
@@ -91,7 +91,7 @@ final class OverlapTally implements Division.Tally {
     public void judge(long firstRow) {
         near = open.stream()
                 .filter(part -> overlaps[part].isNear())
-                .mapToObj(part -> new PartTally.Thin(part, firstRow, firstRow > 0, true))
+                .mapToObj(part -> new Thin(part, firstRow, firstRow > 0, Thin.Cause.NEAR_COPY))
                 .findFirst();
     }
 

@@ -34,8 +34,7 @@ final class PartCounts {
     private static final int BYTES_OF_A_PAIR = 128;
 
     private static final Kind<Census> CENSUS = Kind.small("census");
-    private static final Kind<Optional<PartTally.Thin>> THIN = Kind.small("thin");
-    private static final Kind<Boolean> PASSED = Kind.small("passed");
+    private static final Kind<Optional<Thin>> THIN = Kind.small("thin");
     private static final Kind<Long> END = Kind.small("end");
     private static final Kind<Boolean> IS_AMOUNT = Kind.small("amount");
     private static final Kind<ColumnOrder> ORDER = new Kind<>("order", ColumnOrder::bytes);
@@ -44,7 +43,7 @@ final class PartCounts {
     private static final Kind<Set<Set<StoredColumn>>> RARE_PAIRS =
             new Kind<>("rare pairs", pairs -> (long) BYTES_OF_A_PAIR * pairs.size());
 
-    record Census(int partsHeld, Optional<PartTally.Thin> thin) {}
+    record Census(int partsHeld, Optional<Thin> thin) {}
 
     private final Findings findings;
     private final Workspace workspace;
@@ -62,7 +61,7 @@ final class PartCounts {
     /** Whether each part has no rows or so many, in all and since each earlier version. */
     Census census(Division division, int least) {
         if (division.withAllSegments().count() > MOST_PARTS) {
-            return new Census(0, Optional.of(new PartTally.Thin(0, 0, false)));
+            return new Census(0, Optional.of(new Thin(0, 0, false)));
         }
         return findings.read(CENSUS.about(division.lineage(), least), () -> {
             PartTally all = new PartTally(SummedSet.ALL, division, new PartRules(least), 0);
@@ -72,7 +71,7 @@ final class PartCounts {
     }
 
     /** @param lowestRow the lowest that must be counted of each set */
-    Map<SummedSet, PartTally.Thin> thinAmong(
+    Map<SummedSet, Thin> thinAmong(
             Set<SummedSet> sets,
             ToLongFunction<SummedSet> lowestRow,
             Division division,
@@ -88,40 +87,20 @@ final class PartCounts {
         });
     }
 
-    /** Those of the splits that some part does not allow. */
-    Map<Split, PartTally.Thin> refusedAmong(Set<Split> splits, Division division, int threshold, int partsHeld) {
-        Lineage context = division.ofAllParts().lineage();
-        return remembered(
-                splits,
-                split -> THIN.about(
-                        Lineage.of("split").add(context).add(split.lineage()).build(), threshold),
-                open -> {
-                    Map<Split, Optional<PartTally.Thin>> found = new HashMap<>();
-                    for (List<Split> own : open.stream()
-                            .collect(Collectors.groupingBy(Split::variable))
-                            .values()) {
-                        try (SplitTally tally = new SplitTally(own, division, threshold, partsHeld, workspace)) {
-                            own.forEach(split -> found.put(split, tally.objectionTo(split)));
-                        }
-                    }
-                    return found;
-                });
-    }
-
     Coincidences coincidences(Division division, Groupings groupings, int threshold, int partsHeld) {
         return new Coincidences(
                 division, groupings, threshold, workspace, tallies -> count(division, tallies, partsHeld));
     }
 
     /** Those of the tests that nearly coincide with another column's groups in some part. */
-    Map<RowExpr, PartTally.Thin> coincidingAmong(
+    Map<RowExpr, Thin> coincidingAmong(
             Set<RowExpr> tests, Division division, int threshold, Supplier<Coincidences> search) {
-        Function<RowExpr, Question<Optional<PartTally.Thin>>> ofUnionsOf = questionsOf("unions", division, threshold);
+        Function<RowExpr, Question<Optional<Thin>>> ofUnionsOf = questionsOf("unions", division, threshold);
         return remembered(tests, questionsOf("test", division, threshold), open -> {
             Coincidences coincidences = search.get();
-            Function<StoredColumn, Optional<PartTally.Thin>> ofUnions =
+            Function<StoredColumn, Optional<Thin>> ofUnions =
                     column -> findings.read(ofUnionsOf.apply(column.recipe()), () -> coincidences.ofUnions(column));
-            Map<RowExpr, Optional<PartTally.Thin>> near = coincidences.ofTests(open);
+            Map<RowExpr, Optional<Thin>> near = coincidences.ofTests(open);
             near.replaceAll((test, found) ->
                     found.or(() -> Optional.of(RecipeColumn.of(test, 0).storedBeneath())
                             .filter(tested -> tested.size() == 1)
@@ -131,7 +110,7 @@ final class PartCounts {
     }
 
     /** Those of the tests of curves and ratios that nearly coincide with their own columns' groups. */
-    Map<RowExpr, PartTally.Thin> nearTheirOperands(
+    Map<RowExpr, Thin> nearTheirOperands(
             Set<RowExpr> tests, Division division, int threshold, Supplier<Coincidences> search) {
         return remembered(
                 tests,
@@ -139,22 +118,21 @@ final class PartCounts {
                 open -> search.get().ofCurves(open));
     }
 
-    private Function<RowExpr, Question<Optional<PartTally.Thin>>> questionsOf(
-            String kind, Division division, int threshold) {
+    private Function<RowExpr, Question<Optional<Thin>>> questionsOf(String kind, Division division, int threshold) {
         Lineage context = Lineage.of(kind).add(division.lineage()).add(declared).build();
         return recipe -> THIN.about(
                 Lineage.of("coincidence").add(context).add(recipe.lineage()).build(), threshold);
     }
 
     /** @param search is given those of which nothing is known. It may leave out any that it has no objection to */
-    private <T> Map<T, PartTally.Thin> remembered(
+    private <T> Map<T, Thin> remembered(
             Set<T> subjects,
-            Function<T, Question<Optional<PartTally.Thin>>> questionOf,
-            Function<List<T>, Map<T, Optional<PartTally.Thin>>> search) {
-        Map<T, PartTally.Thin> thin = new HashMap<>();
-        Map<T, Question<Optional<PartTally.Thin>>> open = new LinkedHashMap<>();
+            Function<T, Question<Optional<Thin>>> questionOf,
+            Function<List<T>, Map<T, Optional<Thin>>> search) {
+        Map<T, Thin> thin = new HashMap<>();
+        Map<T, Question<Optional<Thin>>> open = new LinkedHashMap<>();
         for (T subject : subjects) {
-            Question<Optional<PartTally.Thin>> question = questionOf.apply(subject);
+            Question<Optional<Thin>> question = questionOf.apply(subject);
             findings.known(question)
                     .ifPresentOrElse(
                             known -> known.ifPresent(place -> thin.put(subject, place)),
@@ -162,9 +140,9 @@ final class PartCounts {
         }
         if (!open.isEmpty()) {
             workspace.require(ColumnReader.BYTES);
-            Map<T, Optional<PartTally.Thin>> found = search.apply(List.copyOf(open.keySet()));
+            Map<T, Optional<Thin>> found = search.apply(List.copyOf(open.keySet()));
             open.forEach((subject, question) -> {
-                Optional<PartTally.Thin> own = found.getOrDefault(subject, Optional.empty());
+                Optional<Thin> own = found.getOrDefault(subject, Optional.empty());
                 findings.keep(question, own);
                 own.ifPresent(place -> thin.put(subject, place));
             });
@@ -178,19 +156,6 @@ final class PartCounts {
 
     private PairLookup pairsOf(Division division) {
         return pairs.computeIfAbsent(division.plain(), plain -> new PairLookup(findings, plain, segments));
-    }
-
-    /** Whether a sum of this {@link ScoreShape} has passed the whole rule. */
-    boolean hasPassed(Lineage shape, PartRules rules) {
-        return findings.known(passing(shape, rules)).isPresent();
-    }
-
-    void notePassed(Lineage shape, PartRules rules) {
-        findings.keep(passing(shape, rules), true);
-    }
-
-    private Question<Boolean> passing(Lineage shape, PartRules rules) {
-        return PASSED.about(Lineage.of("shape").add(shape).add(declared).build(), rules.threshold());
     }
 
     /** Without the batches that came after the cohort's last row. */

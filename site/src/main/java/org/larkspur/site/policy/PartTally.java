@@ -19,13 +19,6 @@ import org.larkspur.site.store.Table;
  * rows that are new since the version before that batch.
  */
 final class PartTally implements Division.Tally {
-    /** A part has a few of the set's rows, but not enough, from this row on. */
-    record Thin(int part, long firstRow, boolean isOfNewRows, boolean isNearCopy) {
-        Thin(int part, long firstRow, boolean isOfNewRows) {
-            this(part, firstRow, isOfNewRows, false);
-        }
-    }
-
     private final SummedSet set;
     private final Division division;
     private final List<RowHistory> rewrites;
@@ -249,11 +242,19 @@ final class PartTally implements Division.Tally {
                 .filter(part -> counts.get(part).isThin())
                 .findFirst()
                 .or(() -> Optional.ofNullable(crossTable).flatMap(CrossTable::nearlySeparated))
-                .map(part -> new Thin(part, firstRow, firstRow > 0)));
+                .map(part -> new Thin(
+                        part,
+                        firstRow,
+                        firstRow > 0,
+                        counts.containsKey(part)
+                                        && counts.get(part).hasEnoughRows()
+                                        && set.summed().isPresent()
+                                ? Thin.Cause.EXCEPTIONS
+                                : Thin.Cause.FEW_ROWS)));
         thin = thin.or(() -> likenesses.keySet().stream()
                 .filter(part -> likenesses.get(part).isNearCopy())
                 .findFirst()
-                .map(part -> new Thin(part, firstRow, firstRow > 0, true)));
+                .map(part -> new Thin(part, firstRow, firstRow > 0, Thin.Cause.NEAR_COPY)));
         if (firstRow == 0) {
             thin = thin.or(() -> counts.keySet().stream()
                     .filter(part -> !counts.get(part).hidesChanges())

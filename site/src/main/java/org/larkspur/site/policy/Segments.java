@@ -72,6 +72,20 @@ final class Segments {
         return cutsOf(column).isPresent();
     }
 
+    boolean declaresOutcomes() {
+        return !policy.outcomes().isEmpty();
+    }
+
+    boolean isOutcome(StoredColumn column) {
+        return holdings.containsKey(column.dataset())
+                && policy.outcomesOf(column.dataset())
+                        .contains(declarationOf(column).name());
+    }
+
+    int binsOfAnOutcome() {
+        return policy.bins();
+    }
+
     /** Equal for policies that declare the same segments of the same datasets. */
     Lineage lineage() {
         return Lineage.of("segments")

@@ -1,24 +1,14 @@
 package org.larkspur.site.policy;
 
-import java.util.stream.DoubleStream;
-import org.larkspur.algebra.Lineage;
+import java.util.BitSet;
 import org.larkspur.algebra.rows.RowExpr;
 
-/**
- * A test that divides the rows by one variable. Of the splits that some rows allow, any two differ in none of those rows or in
- * enough, so the site needs no record of the bins that it has released.
- */
-sealed interface Split permits Edge, LevelSet {
+/** A test that divides the rows by one variable. */
+sealed interface Split {
     RowExpr variable();
 
-    Lineage lineage();
+    /** {@code variable <= edge}. */
+    record AtEdge(RowExpr variable, double edge) implements Split {}
 
-    /** The values up to which a {@link Distribution} must count the rows. */
-    DoubleStream bounds();
-
-    /** @param counted those of the rows that count towards the threshold */
-    boolean isAllowedBy(Distribution rows, Distribution counted, int threshold);
-
-    /** Whether these rows allow it whatever others are added. */
-    boolean isSettledBy(Distribution rows, int threshold);
+    record ByLevels(RowExpr variable, Codes codes, BitSet taken) implements Split {}
 }

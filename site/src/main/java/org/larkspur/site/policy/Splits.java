@@ -57,14 +57,14 @@ final class Splits {
                 && StoredColumn.of(variable).isEmpty();
     }
 
-    List<Split> beneath(List<RecipeColumn> roots, Snapshot snapshot, Segments segments) {
+    List<Split> beneath(List<RecipeColumn> roots, Snapshot snapshot) {
         List<Split> found = new ArrayList<>();
         var _ = RecipeColumn.beneath(roots, step -> {
             if (!listed.isEmpty() && listed.contains(step.recipe())) {
                 return true;
             }
-            Optional<Split> split = levelsOf(step, snapshot).or(() -> edgeOf(step, segments));
-            clipOf(step, segments).ifPresent(found::add);
+            Optional<Split> split = levelsOf(step, snapshot).or(() -> edgeOf(step));
+            clipOf(step).ifPresent(found::add);
             split.ifPresent(found::add);
             // The bands of a score tell rows apart by that score, and not by the bins beneath it.
             return split.isPresent()
@@ -75,17 +75,17 @@ final class Splits {
         return found;
     }
 
-    private Optional<Split> edgeOf(RecipeColumn test, Segments segments) {
+    private Optional<Split> edgeOf(RecipeColumn test) {
         boolean closedAbove = test.is(BinaryOp.LESS_OR_EQUAL) || test.is(BinaryOp.GREATER);
         if (closedAbove || test.is(BinaryOp.LESS) || test.is(BinaryOp.GREATER_OR_EQUAL)) {
-            return edgeOf(test.inputs(), closedAbove, segments)
-                    .or(() -> edgeOf(test.inputs().reversed(), !closedAbove, segments));
+            return edgeOf(test.inputs(), closedAbove)
+                    .or(() -> edgeOf(test.inputs().reversed(), !closedAbove));
         }
         return Optional.empty();
     }
 
     /** A clip's limit is an edge: with and without it, a sum differs by the rows beyond. The library's curves bend any score at 0. */
-    private Optional<Split> clipOf(RecipeColumn clip, Segments segments) {
+    private Optional<Split> clipOf(RecipeColumn clip) {
         if (!isClip(clip) || clip.inputs().getLast().isZero()) {
             return Optional.empty();
         }
@@ -98,7 +98,7 @@ final class Splits {
             value = value.inputs().getLast();
         }
         return value.stored().isPresent() || isNamed(value.recipe())
-                ? edgeOf(List.of(value, clip.inputs().getLast()), true, segments)
+                ? edgeOf(List.of(value, clip.inputs().getLast()), true)
                 : Optional.empty();
     }
 
@@ -106,7 +106,7 @@ final class Splits {
         return step.is(BinaryOp.MIN) || step.is(BinaryOp.MAX);
     }
 
-    private Optional<Split> edgeOf(List<RecipeColumn> sides, boolean closedAbove, Segments segments) {
+    private Optional<Split> edgeOf(List<RecipeColumn> sides, boolean closedAbove) {
         RowExpr variable = sides.getFirst().recipe();
         double given = sides.getLast().step().op() instanceof RowOp.Constant(Matrix row)
                 ? row.get(0, sides.getLast().index())
@@ -120,10 +120,8 @@ final class Splits {
             return Optional.empty();
         }
         return Optional.ofNullable(bases.get(variable))
-                .<Split>flatMap(base ->
-                        originOf(given, base.kind).map(at -> new Edge(base.recipe, at, segments.cutsOf(base.recipe))))
-                .or(() -> Optional.of(
-                        new Edge(variable, closedAbove ? given : Math.nextDown(given), segments.cutsOf(variable))));
+                .<Split>flatMap(base -> originOf(given, base.kind).map(at -> new Split.AtEdge(base.recipe, at)))
+                .or(() -> Optional.of(new Split.AtEdge(variable, closedAbove ? given : Math.nextDown(given))));
     }
 
     /** The edge of a curve's base of which this is the image, if that is the rounder of the two. */
@@ -154,15 +152,15 @@ final class Splits {
 
     /** Tries the test on a row for each code. */
     private static Split levelsOf(RowExpr test, StoredColumn column, Column declared) {
-        boolean isFlag = declared.kind() == Column.Kind.BOOLEAN;
-        int gaps = isFlag ? 2 : declared.levels().size() + 1;
+        Codes codes = Codes.of(declared).orElseThrow();
+        int gaps = codes.gaps();
         double[] passes = PlainEvaluator.values(
                         List.of(test), ColumnReader::isRead, step -> codes(gaps, step.cols()), gaps + 1)
                 .get(test)
                 .values();
         BitSet taken = new BitSet();
         IntStream.rangeClosed(0, gaps).filter(code -> passes[code] != 0).forEach(taken::set);
-        return new LevelSet(column.recipe(), isFlag ? 0 : 1, gaps, taken);
+        return new Split.ByLevels(column.recipe(), codes, taken);
     }
 
     private static Matrix codes(int gaps, int cols) {

@@ -10,16 +10,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
-import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.GateProbe;
-import org.larkspur.algebra.fragment.MomentTable;
-import org.larkspur.algebra.fragment.Partial;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowFold;
 import org.larkspur.algebra.rows.RowOp;
@@ -63,10 +58,9 @@ final class SummedSets {
     /**
      * Gives each set at least once. There are several for each cell of a table, so they are not collected.
      *
-     * @param released what the gate has cleared, in which some cells of a table may be withheld
      * @param onlyBins it may then leave out any set but those that sum a stored column on one side of a test, or in what tests leave over
      */
-    void forEachBehind(Partial released, boolean onlyBins, Workspace workspace, Consumer<SummedSet> action) {
+    void forEachBehind(boolean onlyBins, Workspace workspace, Consumer<SummedSet> action) {
         List<RowExpr> operands = fragment.operands();
         List<RecipeColumn> left = columnsOf(operands.getFirst());
         List<RecipeColumn> right = columnsOf(RowExpr.ONE);
@@ -83,9 +77,7 @@ final class SummedSets {
             case Fragment.Extremes _ -> left.removeIf(column -> !isTest(column));
             case Fragment.Cross _, Fragment.KeptGramProduct _ -> right = columnsOf(operands.get(1));
             case Fragment.Moments moments -> {
-                Matrix cells = ((MomentTable) released).cells();
-                left = releasedOf(moments.left(), row -> !Double.isNaN(cells.get(row, cells.cols() - 1)));
-                right = releasedOf(moments.right(), col -> !Double.isNaN(cells.get(cells.rows() - 1, col)));
+                right = columnsOf(moments.right());
                 common.addAll(columnsOf(moments.weight()));
             }
             case Fragment.LogitFit _ -> throw new IllegalArgumentException("no site is sent a whole fit");
@@ -338,13 +330,6 @@ final class SummedSets {
 
     private static List<RecipeColumn> columnsOf(RowExpr recipe) {
         return RecipeColumn.allOf(recipe).collect(Collectors.toCollection(ArrayList::new));
-    }
-
-    private static List<RecipeColumn> releasedOf(RowExpr side, IntPredicate isReleased) {
-        return IntStream.range(0, side.cols())
-                .filter(isReleased)
-                .mapToObj(index -> RecipeColumn.of(side, index))
-                .toList();
     }
 
     private static Set<RowExpr> union(Set<RowExpr> some, Set<RowExpr> more) {

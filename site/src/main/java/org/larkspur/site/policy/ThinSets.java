@@ -1,20 +1,24 @@
 package org.larkspur.site.policy;
 
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.larkspur.algebra.rows.RowExpr;
 
 /**
- * Finds the first thin set of each of a step's sums. A table of moments tells apart several sets for each of its cells, which are too
- * many to hold. So they are counted some at a time, as they come.
+ * Finds the thin sets of a step's sums. A table of moments tells apart several sets for each of its cells, which are too many to
+ * hold. So they are counted some at a time, as they come.
  */
 final class ThinSets {
     private static final int MOST_BYTES = 2 << 20;
-
     /** With its tally before any row is read. */
     private static final int BYTES_OF_A_SET = 1024;
 
@@ -23,14 +27,17 @@ final class ThinSets {
     /** Takes the sets of one sum, in one division. */
     final class Search {
         private final Division division;
-        private Optional<PartTally.Thin> first = Optional.empty();
+        private final boolean goesOn;
+        private final Map<SummedSet, Thin> found = new LinkedHashMap<>();
+        private final Set<StoredColumn> blamed = new HashSet<>();
 
-        private Search(Division division) {
+        private Search(Division division, boolean goesOn) {
             this.division = division;
+            this.goesOn = goesOn;
         }
 
         void add(SummedSet set) {
-            if (first.isPresent() || !waiting.add(new Asked(this, set))) {
+            if (!isOpen(set) || !waiting.add(new Asked(this, set))) {
                 return;
             }
             memory.add(BYTES_OF_A_SET
@@ -41,26 +48,48 @@ final class ThinSets {
             }
         }
 
-        Optional<PartTally.Thin> firstThin() {
+        Map<SummedSet, Thin> thin() {
             countWaiting();
-            return first;
+            return found;
+        }
+
+        private boolean isOpen(SummedSet set) {
+            return found.isEmpty() || (goesOn && columnsOf(set).noneMatch(blamed::contains));
+        }
+
+        private void note(SummedSet set, Thin place) {
+            if (isOpen(set)) {
+                found.put(set, place);
+                columnsOf(set).max(Comparator.naturalOrder()).ifPresent(blamed::add);
+            }
         }
     }
 
     private record Asked(Search search, SummedSet set) {}
 
-    private final BiFunction<Division, Set<SummedSet>, Map<SummedSet, PartTally.Thin>> count;
+    private final BiFunction<Division, Set<SummedSet>, Map<SummedSet, Thin>> count;
     private final Workspace.Held memory;
     private final Set<Asked> waiting = new LinkedHashSet<>();
+    private final Map<RowExpr, Set<StoredColumn>> read = new HashMap<>();
 
     /** @param count gives those of some sets that are thin */
-    ThinSets(Workspace workspace, BiFunction<Division, Set<SummedSet>, Map<SummedSet, PartTally.Thin>> count) {
+    ThinSets(Workspace workspace, BiFunction<Division, Set<SummedSet>, Map<SummedSet, Thin>> count) {
         this.memory = workspace.hold(0);
         this.count = count;
     }
 
-    Search searchIn(Division division) {
-        return new Search(division);
+    /** @param goesOn after a thin set, with those that do not read the last of its columns */
+    Search searchIn(Division division, boolean goesOn) {
+        return new Search(division, goesOn);
+    }
+
+    private Stream<StoredColumn> columnsOf(SummedSet set) {
+        return set.recipes()
+                .flatMap(recipe ->
+                        read
+                                .computeIfAbsent(
+                                        recipe, _ -> RecipeColumn.of(recipe, 0).storedBeneath())
+                                .stream());
     }
 
     private void countWaiting() {
@@ -72,10 +101,10 @@ final class ThinSets {
     }
 
     private void count(Division division, List<Asked> asked) {
-        Map<SummedSet, PartTally.Thin> thin = count.apply(
+        Map<SummedSet, Thin> thin = count.apply(
                 division, asked.stream().map(Asked::set).collect(Collectors.toCollection(LinkedHashSet::new)));
-        for (Asked each : asked) {
-            each.search.first = each.search.first.or(() -> Optional.ofNullable(thin.get(each.set)));
-        }
+        asked.stream()
+                .filter(each -> thin.containsKey(each.set))
+                .forEach(each -> each.search.note(each.set, thin.get(each.set)));
     }
 }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import org.larkspur.algebra.BinaryOp;
@@ -34,24 +34,39 @@ import org.larkspur.site.store.StoreSettings;
 final class GuardedSite implements AutoCloseable {
     static final DatasetName LOANS = new DatasetName("loans");
 
+    /** The fragments that have been given to the scan. */
+    final List<Fragment> scanned = new CopyOnWriteArrayList<>();
+
     private final Path root;
     private final List<String> columns;
     private final PolicyFile policy;
     private final SiteStore store;
     private final Evaluator evaluator;
-    private final PartRule rule;
+    private PartRule rule;
     private final JobScript script = JobScript.knownBy(Optional.empty());
 
     /** @param segments the policy's, for the one dataset */
     GuardedSite(Path root, int threshold, String segments, List<String> columns, SortedMap<Long, double[]> rows)
+            throws IOException {
+        this(root, threshold, segments, "", columns, rows);
+    }
+
+    /** @param outcomes the policy's, for the one dataset */
+    GuardedSite(
+            Path root,
+            int threshold,
+            String segments,
+            String outcomes,
+            List<String> columns,
+            SortedMap<Long, double[]> rows)
             throws IOException {
         this.root = root;
         this.columns = columns;
         this.policy = new PolicyFile(
                 Files.writeString(root.resolve("policy.json"), """
                 {"threshold": %d, "analysts": ["*"], "datasets": ["*"], "scripts": [], "masked_joins_with": [],
-                 "segments": {"loans": {%s}}, "fold_seeds": [7]}
-                """.formatted(threshold, segments)),
+                 "segments": {"loans": {%s}}, "fold_seeds": [7], "outcomes": {"loans": [%s]}}
+                """.formatted(threshold, segments, outcomes)),
                 new LibraryConsent(Optional.empty()));
         Secret secret = new Secret(Files.writeString(root.resolve("own.key"), "known only to this site"));
         this.store = SiteStore.open(
@@ -69,7 +84,15 @@ final class GuardedSite implements AutoCloseable {
                         true),
                 export(rows));
         this.evaluator = new Evaluator(2, 1 << 26, root.resolve("spill"));
-        this.rule = new PartRule(new PolicyChecks(evaluator.workMemory()));
+        forgetAllButTheDisk();
+    }
+
+    void forgetAllButTheDisk() {
+        rule = new PartRule(evaluator, new PolicyChecks(evaluator.workMemory()), CertificateFiles.in(store));
+    }
+
+    Path certified() {
+        return store.folder().resolve("certified");
     }
 
     RowExpr column(String name) {
@@ -90,10 +113,15 @@ final class GuardedSite implements AutoCloseable {
 
     Verdict ask(Fragment fragment, Lineage... retained) {
         Work work = new Work(List.of(fragment), Set.of(retained));
+        AttemptId attempt = new AttemptId(new JobId("job"), 1);
+        AnalystId ann = new AnalystId("ann");
         int threshold = policy.current().threshold();
-        CompletableFuture<List<Verdict>> gated = evaluator.evaluate(
-                new AttemptId(new JobId("job"), 1), new AnalystId("ann"), store.current(), threshold, work);
-        return rule.applyTo(gated, work, 0, script, policy.approvals(), store.current(), threshold)
+        PartRule.Step step =
+                new PartRule.Step(attempt, ann, script, policy.approvals(), store.current(), threshold, work, 0);
+        return rule.answer(step, admitted -> {
+                    scanned.addAll(admitted.fragments());
+                    return evaluator.evaluate(attempt, ann, step.snapshot(), threshold, admitted);
+                })
                 .join()
                 .getFirst();
     }

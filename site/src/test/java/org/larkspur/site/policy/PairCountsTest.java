@@ -80,13 +80,14 @@ class PairCountsTest {
         int[] reads = new int[2];
 
         site.onRead = _ -> reads[0]++;
-        List<Optional<PartTally.Thin>> rowByRow = judgements(division, Optional.empty());
+        List<Optional<Thin>> rowByRow = judgements(division, Optional.empty());
         site.onRead = _ -> reads[1]++;
 
         assertThat(judgements(division, Optional.of(counts))).isEqualTo(rowByRow);
         assertThat(rowByRow)
                 .anyMatch(Optional::isEmpty)
-                .anyMatch(found -> found.filter(PartTally.Thin::isNearCopy).isPresent());
+                .anyMatch(found -> found.filter(thin -> thin.cause() == Thin.Cause.NEAR_COPY)
+                        .isPresent());
         assertThat(reads[1]).isLessThan(reads[0]);
     }
 
@@ -117,14 +118,14 @@ class PairCountsTest {
     }
 
     /** Of every pair of columns, in each way that the counts may cut short. Each is counted alone. */
-    private List<Optional<PartTally.Thin>> judgements(Division division, Optional<PairCounts> counts) {
+    private List<Optional<Thin>> judgements(Division division, Optional<PairCounts> counts) {
         PartRules rules = new PartRules(THRESHOLD);
         ColumnOrder order = new ColumnOrder(columns, site.snapshot, THRESHOLD);
         Groupings groupings =
                 new Groupings(columns, site.snapshot, site.approvals.segmentsOf(site.snapshot.holdings()));
         BitSet parts = new BitSet();
         parts.set(0, division.parts().equals(Parts.ONE) ? 1 : 3);
-        List<Optional<PartTally.Thin>> found = new ArrayList<>();
+        List<Optional<Thin>> found = new ArrayList<>();
         for (StoredColumn one : columns) {
             RowExpr gaps = one.recipe().map(UnaryOp.IS_NAN);
             List<SummedSet> sets = new ArrayList<>();

@@ -23,6 +23,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.Cohort;
@@ -72,12 +73,51 @@ class PartRuleTest {
                             BinaryOp.SUBTRACT,
                             site.test("debt", BinaryOp.LESS, edge).times(Matrix.scalar(300)));
             Cohort cohort = new Cohort(LOANS, List.of(isLong()));
-            for (RowExpr spelling : List.of(error, error.kept(), error.recalled())) {
+            for (RowExpr spelling : List.of(error, error.kept())) {
                 assertThat(site.ask(new Fragment.Cross(cohort, spelling, spelling), error.lineage())
                                         .answer()
                                 == Refusal.FEW_ROWS_IN_SEGMENT)
                         .isEqualTo(edge == 10);
             }
+        }
+    }
+
+    @Test
+    void aBinThatIsRecalledIsJudgedByItsRecipe() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+        Cohort cohort = new Cohort(LOANS, List.of(isLong()));
+        RowExpr level = site.test("debt", BinaryOp.LESS, 25);
+        assertCleared(site.ask(new Fragment.Sums(cohort, level.kept()), level.lineage()));
+
+        assertCleared(site.ask(new Fragment.Cross(cohort, level.recalled(), site.column("income")), level.lineage()));
+        assertRefused(
+                site.ask(new Fragment.Cross(cohort, level.recalled(), site.test("other", BinaryOp.LESS, 2500))),
+                Refusal.FEW_ROWS_IN_SEGMENT);
+    }
+
+    @Test
+    void aRefusedSumTakesNoPass() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+
+        assertRefused(site.sum(incomeWithDebtUnder(10), isLong()), Refusal.FEW_ROWS_IN_SEGMENT);
+        assertThat(site.scanned).isEmpty();
+    }
+
+    @Test
+    void aTableThatJobsShareLosesOnlyTheColumnsThatFail() throws IOException {
+        add(0, 3000);
+        open(50, "");
+        add(3000, 3300);
+        site.publish(book);
+        RowExpr loans = RowExpr.source(LOANS, 4);
+
+        Verdict table = site.ask(new Fragment.Moments(Cohort.allOf(LOANS), loans, loans, RowExpr.ONE));
+
+        Matrix cells = ((MomentTable) table.answer()).cells();
+        for (int cell = 0; cell < 25; cell++) {
+            assertThat(Double.isNaN(cells.values()[cell])).isEqualTo(cell / 5 == SHORT || cell % 5 == SHORT);
         }
     }
 

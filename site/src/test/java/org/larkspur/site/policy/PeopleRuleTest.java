@@ -137,16 +137,17 @@ class PeopleRuleTest {
         RowExpr x = RowExpr.source(BUREAU, rows.tables().get(BUREAU).cols()).select(0);
         Work work = new Work(List.of(new Fragment.Sums(Cohort.allOf(BUREAU), terms.apply(x))), Set.of());
         try (Evaluator evaluator = new Evaluator(1, 1 << 26, root.resolve("spill"))) {
-            return new PartRule(new PolicyChecks(evaluator.workMemory()))
-                    .applyTo(
-                            evaluator.evaluate(
-                                    new AttemptId(new JobId("job"), 1), new AnalystId("ann"), rows, 50, work),
-                            work,
-                            0,
-                            JobScript.knownBy(Optional.empty()),
-                            new Approvals(SitePolicy.OPEN.withScripts(Set.of())),
-                            rows,
-                            50)
+            PartRule.Step step = new PartRule.Step(
+                    new AttemptId(new JobId("job"), 1),
+                    new AnalystId("ann"),
+                    JobScript.knownBy(Optional.empty()),
+                    new Approvals(SitePolicy.OPEN.withScripts(Set.of())),
+                    rows,
+                    50,
+                    work,
+                    0);
+            return new PartRule(evaluator, new PolicyChecks(evaluator.workMemory()), CertificateFiles.in(store))
+                    .answer(step, admitted -> evaluator.evaluate(step.attempt(), step.analyst(), rows, 50, admitted))
                     .join()
                     .getFirst()
                     .answer();

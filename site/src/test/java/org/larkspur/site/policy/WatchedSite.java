@@ -61,7 +61,8 @@ final class WatchedSite implements AutoCloseable {
         evaluator = new Evaluator(2, 1 << 26, root.resolve("spill"));
         idle = new Evaluator(1, 1 << 20, root.resolve("idle"));
         memory = idle.workMemory();
-        rule = new PartRule(new PolicyChecks(memory));
+        rule = new PartRule(
+                idle, new PolicyChecks(memory), new CertificateFiles(root.resolve("certified"), snapshot::version));
     }
 
     List<Verdict> atTheGate(Fragment fragment) {
@@ -76,15 +77,16 @@ final class WatchedSite implements AutoCloseable {
     }
 
     CompletableFuture<Verdict> judge(Fragment fragment, List<Verdict> gated) {
-        return rule.applyTo(
-                        CompletableFuture.completedFuture(gated),
-                        new Work(List.of(fragment), Set.of()),
-                        0,
-                        JobScript.knownBy(Optional.empty()),
-                        approvals,
-                        snapshot,
-                        THRESHOLD)
-                .thenApply(List::getFirst);
+        PartRule.Step step = new PartRule.Step(
+                new AttemptId(new JobId("job"), 1),
+                new AnalystId("ann"),
+                JobScript.knownBy(Optional.empty()),
+                approvals,
+                snapshot,
+                THRESHOLD,
+                new Work(List.of(fragment), Set.of()),
+                0);
+        return rule.answer(step, _ -> CompletableFuture.completedFuture(gated)).thenApply(List::getFirst);
     }
 
     Verdict ask(Fragment fragment) {

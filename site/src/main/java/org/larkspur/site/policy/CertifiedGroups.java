@@ -1,0 +1,65 @@
+package org.larkspur.site.policy;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.larkspur.algebra.groups.ColumnGroups;
+
+/**
+ * What a site has certified of one variable, for one version and one way of dividing it. It holds counts, and never leaves.
+ *
+ * @param groups the finest in which the asked classes may be counted, in order
+ * @param fill NaN unless the gaps are few
+ * @param summable as far as the variable's own distribution tells
+ * @param countsOutcome whether a declared outcome may be counted in any union of the groups
+ * @param stretches of a number, in order. They may be finer than the groups
+ * @param pools of levels
+ */
+record CertifiedGroups(
+        List<Group> groups,
+        ColumnGroups.Gaps gaps,
+        double fill,
+        boolean summable,
+        boolean countsOutcome,
+        List<Stretch> stretches,
+        List<Pool> pools) {
+
+    /** Numbers with no row between them, which are all the same edge, and the layers that do not allow it. One is enough. */
+    record Stretch(double from, double to, List<Thin> objections) {}
+
+    /** Codes that a test must take all or none of, and the layer for whose sake. */
+    record Pool(List<Integer> codes, Thin place) {}
+
+    /** Whether the split can be judged. An edge that is finer than any that was counted cannot. */
+    boolean knows(Split split) {
+        return !(split instanceof Split.AtEdge(var _, double edge))
+                || stretchOf(edge).isPresent();
+    }
+
+    Optional<Thin> objectionTo(Split split) {
+        return switch (split) {
+            case Split.AtEdge(var _, double edge) ->
+                stretchOf(edge).orElseThrow().objections.stream().findFirst();
+            case Split.ByLevels(var _, var _, BitSet taken) ->
+                pools.stream()
+                        .filter(pool -> pool.codes.stream().anyMatch(taken::get)
+                                && !pool.codes.stream().allMatch(taken::get))
+                        .map(Pool::place)
+                        .findFirst();
+        };
+    }
+
+    int bytes() {
+        return 64 * stretches.size()
+                + groups.stream()
+                        .mapToInt(group -> 112 + 56 * group.pieces().size())
+                        .sum()
+                + pools.stream().mapToInt(pool -> 96 + 24 * pool.codes.size()).sum();
+    }
+
+    private Optional<Stretch> stretchOf(double edge) {
+        return stretches.stream()
+                .filter(stretch -> stretch.from <= edge && edge <= stretch.to)
+                .findFirst();
+    }
+}

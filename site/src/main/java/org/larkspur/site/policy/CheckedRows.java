@@ -1,0 +1,115 @@
+package org.larkspur.site.policy;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.OutcomeRules;
+import org.larkspur.gate.PartRules;
+import org.larkspur.gate.Rules;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
+
+/** One version's rows under one job's terms, with all that one check of the policy learns of them. */
+final class CheckedRows {
+    private static final Findings.Kind<Boolean> RARITY = Findings.Kind.small("rarity");
+
+    private final Snapshot snapshot;
+    private final Segments segments;
+    private final Screen screen;
+    private final Rules rules;
+    private final Certificates certificates;
+    private final PolicyChecks checks;
+    private final Workspace workspace;
+    private final Divisions divisions;
+    private final ColumnRule columns;
+    private final Map<Table, PartCounts> counts = new HashMap<>();
+
+    CheckedRows(
+            Snapshot snapshot,
+            Segments segments,
+            Screen screen,
+            Rules rules,
+            Certificates certificates,
+            PolicyChecks checks,
+            Workspace workspace) {
+        this.snapshot = snapshot;
+        this.segments = segments;
+        this.screen = screen;
+        this.rules = rules;
+        this.certificates = certificates;
+        this.checks = checks;
+        this.workspace = workspace;
+        this.divisions = new Divisions(snapshot, segments, screen, rules(), this::countsOf);
+        this.columns = new ColumnRule(snapshot, segments, rules(), this::countsOf);
+    }
+
+    Snapshot snapshot() {
+        return snapshot;
+    }
+
+    Segments segments() {
+        return segments;
+    }
+
+    Screen screen() {
+        return screen;
+    }
+
+    PartRules rules() {
+        return new PartRules(rules.threshold());
+    }
+
+    OutcomeRules outcomeRules() {
+        return new OutcomeRules(rules, segments.binsOfAnOutcome());
+    }
+
+    Certificates certificates() {
+        return certificates;
+    }
+
+    Workspace workspace() {
+        return workspace;
+    }
+
+    Divisions divisions() {
+        return divisions;
+    }
+
+    ColumnRule columns() {
+        return columns;
+    }
+
+    Findings findingsOn(Table table) {
+        return checks.findingsOn(table, workspace);
+    }
+
+    PartCounts countsOf(Table table) {
+        return counts.computeIfAbsent(table, _ -> new PartCounts(findingsOn(table), segments));
+    }
+
+    boolean has(Rarity rarity) {
+        Table table = snapshot.tables().get(rarity.dataset());
+        Lineage name = Lineage.of("rarity").add(rarity.toString()).build();
+        return table != null
+                && findingsOn(table).read(RARITY.about(name, 0), () -> switch (rarity) {
+                    case RareValue value -> value.isFoundIn(table, workspace);
+                    case RarePair pair -> pair.isFoundIn(table, workspace);
+                });
+    }
+
+    Subject subjectOf(RowExpr variable, Optional<Codes> codes, Division division, CountedClasses classes) {
+        Cohort all = Cohort.allOf(division.table().holding().dataset());
+        List<Double> cuts = codes.isEmpty() ? segments.cutsOf(variable) : List.of();
+        return new Subject(division, all, rules, true, classes, variable, codes, cuts);
+    }
+
+    /** At a site that admits any script, where only a cohort's own rows matter. */
+    Subject subjectOf(RowExpr variable, Optional<Codes> codes, Cohort cohort, CountedClasses classes) {
+        Division whole = Division.wholeOf(snapshot, snapshot.tables().get(cohort.base()));
+        return new Subject(whole, cohort, rules, false, classes, variable, codes, List.of());
+    }
+}

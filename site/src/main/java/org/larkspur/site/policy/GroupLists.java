@@ -1,0 +1,214 @@
+package org.larkspur.site.policy;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.groups.ColumnGroups;
+import org.larkspur.algebra.groups.GroupList;
+import org.larkspur.algebra.groups.Piece;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.policy.PartJudge.Purpose;
+
+/** Answers {@link Fragment.Groups} from the certified groups. Under approvals it first joins those that a sum would be refused for. */
+final class GroupLists {
+    /** Each edge by which other columns are summed is compared with every earlier column. */
+    private static final int MOST_BINS_OF_SUMS = 64;
+    /** Stands for any other column's values. */
+    private static final RowExpr ANY_TERM = RowExpr.ONE.times(Matrix.scalar(2));
+
+    private final CheckedRows site;
+    private final PartJudge judge;
+    private final Outcomes outcomes;
+    private final boolean isGuarded;
+
+    GroupLists(CheckedRows site, PartJudge judge, Outcomes outcomes, boolean isGuarded) {
+        this.site = site;
+        this.judge = judge;
+        this.outcomes = outcomes;
+        this.isGuarded = isGuarded;
+    }
+
+    /** Empty if some of its groups are still to be certified. */
+    Optional<Ruling> answer(Fragment.Groups asked) {
+        int cols = asked.columns().cols();
+        if (asked.cohort()
+                .leavesOut(site.snapshot()
+                        .tables()
+                        .get(asked.cohort().base())
+                        .holding()
+                        .site())) {
+            ColumnGroups none = new ColumnGroups(List.of(), ColumnGroups.Gaps.NONE, Double.NaN, true);
+            return Optional.of(
+                    new Ruling.Listed(asked, new GroupList(Collections.nCopies(cols, none)), OptionalLong.empty()));
+        }
+        Optional<Refusal> small = Optional.of(asked)
+                .filter(_ -> isGuarded)
+                .flatMap(_ ->
+                        site.divisions().objectionTo(site.divisions().of(asked).ofJob()));
+        if (small.isPresent()) {
+            return small.map(Ruling::refusing);
+        }
+        List<Subject> subjects = RecipeColumn.allOf(asked.columns())
+                .map(column -> subjectOf(column, asked))
+                .toList();
+        List<CertifiedGroups> certified = subjects.stream()
+                .flatMap(subject -> site.certificates().of(subject).stream())
+                .toList();
+        if (!site.certificates().missing().isEmpty()) {
+            return Optional.empty();
+        }
+        List<Boolean> summable =
+                isGuarded ? passing(sumsOf(subjects, asked), Purpose.TRIAL) : Collections.nCopies(cols, true);
+        List<ColumnGroups> columns = new ArrayList<>();
+        LongStream.Builder rows = LongStream.builder();
+        for (int col = 0; col < cols; col++) {
+            CertifiedGroups own = certified.get(col);
+            List<Group> groups = new ArrayList<>(own.groups());
+            if (isGuarded && asked.use() != Fragment.Groups.Use.FACTS) {
+                joinRefused(groups, subjects.get(col), asked);
+            }
+            groups.forEach(group -> rows.add(group.rows()));
+            List<Piece> pieces = IntStream.range(0, groups.size())
+                    .boxed()
+                    .flatMap(at -> groups.get(at).pieces().stream().map(piece -> piece.in(at)))
+                    .toList();
+            columns.add(new ColumnGroups(pieces, own.gaps(), own.fill(), own.summable() && summable.get(col)));
+        }
+        return Optional.of(
+                new Ruling.Listed(asked, new GroupList(columns), rows.build().min()));
+    }
+
+    private Subject subjectOf(RecipeColumn column, Fragment.Groups asked) {
+        Optional<Codes> codes = asked.levels() > 0
+                ? Optional.of(Codes.ofText(asked.levels()))
+                : column.stored()
+                        .flatMap(stored -> Codes.of(stored.declarationIn(site.snapshot())))
+                        .filter(Codes.OF_A_FLAG::equals);
+        List<RowExpr> flags = RecipeColumn.allOf(asked.counted())
+                .map(RecipeColumn::recipe)
+                .filter(RowExpr::variesByRow)
+                .toList();
+        if (!isGuarded) {
+            return site.subjectOf(column.recipe(), codes, asked.cohort(), new CountedClasses(flags, Optional.empty()));
+        }
+        Selection rows = site.divisions().of(asked);
+        return site.subjectOf(
+                column.recipe(),
+                codes,
+                asked.use() == Fragment.Groups.Use.SUMS ? rows.ofJob() : rows.own(),
+                classesOf(flags, rows, column.stored().isPresent()));
+    }
+
+    /** Groups are certified on all the rows, so a filter that is no declared segment becomes a class. */
+    private CountedClasses classesOf(List<RowExpr> flags, Selection rows, boolean ofStoredColumn) {
+        Optional<RowExpr> filter = rows.others().stream().reduce((some, more) -> some.zip(BinaryOp.AND, more));
+        if (filter.isPresent()) {
+            Stream<RowExpr> within = flags.stream()
+                    .flatMap(flag -> Stream.of(flag, flag.map(UnaryOp.NOT)))
+                    .map(flag -> flag.zip(BinaryOp.AND, filter.get()));
+            return new CountedClasses(Stream.concat(filter.stream(), within).toList(), Optional.empty());
+        }
+        Optional<StoredColumn> outcome = flags.stream()
+                .flatMap(flag -> outcomes.countedBy(flag).stream())
+                .findFirst()
+                .filter(_ -> ofStoredColumn);
+        return new CountedClasses(
+                flags.stream()
+                        .filter(flag ->
+                                outcome.isEmpty() || !outcomes.countedBy(flag).equals(outcome))
+                        .toList(),
+                outcome.map(column -> outcomes.of(column, rows)));
+    }
+
+    /** Of each column, with its gaps filled. */
+    private static List<Fragment> sumsOf(List<Subject> subjects, Fragment.Groups asked) {
+        return subjects.stream()
+                .map(Subject::variable)
+                .<Fragment>map(value -> new Fragment.Sums(
+                        asked.cohort(), value.map(UnaryOp.IS_NAN).choose(RowExpr.constant(0), value)))
+                .toList();
+    }
+
+    private void joinRefused(List<Group> groups, Subject subject, Fragment.Groups asked) {
+        boolean areLevels = subject.codes().isPresent();
+        boolean meetsOthers =
+                asked.use() == Fragment.Groups.Use.SUMS || !subject.classes().equals(CountedClasses.NONE);
+        Division division = subject.division();
+        Purpose purpose = asked.use() == Fragment.Groups.Use.SUMS ? Purpose.TRIAL_FOR_JOB : Purpose.TRIAL;
+        RowExpr variable = subject.variable();
+        if (meetsOthers && !areLevels) {
+            joinWhere(groups, at -> groups.get(at).rank() >= MOST_BINS_OF_SUMS - 1, false);
+            List<Fragment> byEdges = groups.stream()
+                    .skip(1)
+                    .map(group -> group.pieces().getFirst())
+                    .<Fragment>map(first -> new Fragment.Cross(
+                            asked.cohort(),
+                            first.isGaps()
+                                    ? variable.map(UnaryOp.IS_NAN)
+                                    : variable.zip(BinaryOp.LESS_OR_EQUAL, RowExpr.constant(first.floor())),
+                            ANY_TERM))
+                    .toList();
+            List<Boolean> passed = passing(byEdges, purpose);
+            joinWhere(groups, at -> !passed.get(at - 1), false);
+        }
+        // A bin's own rows are certified, unless another declared column cuts across it.
+        boolean isOpen =
+                (meetsOthers && areLevels) || !division.withAllSegments().equals(division.parts());
+        while (isOpen && groups.size() > 1) {
+            List<Fragment> byGroups = groups.stream()
+                    .<Fragment>map(group -> new Fragment.Cross(
+                            asked.cohort(),
+                            withClasses(group.of(variable, areLevels), subject.classes()),
+                            meetsOthers ? ANY_TERM : RowExpr.ONE))
+                    .toList();
+            List<Boolean> passed = passing(byGroups, purpose);
+            isOpen = passed.contains(false);
+            IntUnaryOperator finerEnd = at -> at == 0
+                            || (at + 1 < groups.size()
+                                    && groups.get(at + 1).rank()
+                                            > groups.get(at).rank())
+                    ? at + 1
+                    : at;
+            Set<Integer> dropped = IntStream.range(0, groups.size())
+                    .filter(at -> !passed.get(at))
+                    .map(finerEnd)
+                    .boxed()
+                    .collect(Collectors.toSet());
+            joinWhere(groups, dropped::contains, areLevels);
+        }
+    }
+
+    private static RowExpr withClasses(RowExpr test, CountedClasses classes) {
+        Stream<RowExpr> within = classes.strict().stream()
+                .flatMap(flag -> Stream.of(flag, flag.map(UnaryOp.NOT)))
+                .map(flag -> test.zip(BinaryOp.AND, flag));
+        return RowExpr.concat(Stream.concat(Stream.of(test), within).toList());
+    }
+
+    /** Joins each group at such a position with the one before it. */
+    private static void joinWhere(List<Group> groups, IntPredicate joins, boolean areLevels) {
+        for (int at = groups.size() - 1; at > 0; at--) {
+            if (joins.test(at)) {
+                groups.set(at - 1, groups.get(at - 1).joinedWith(groups.remove(at), areLevels));
+            }
+        }
+    }
+
+    private List<Boolean> passing(List<Fragment> sums, Purpose purpose) {
+        return judge.objectionsTo(sums, purpose).stream().map(List::isEmpty).toList();
+    }
+}

@@ -1,0 +1,133 @@
+package org.larkspur.site.policy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.larkspur.site.survey.Histogram;
+import org.larkspur.site.survey.Histogram.Stratum;
+
+/**
+ * Rows that an analyst can reach by subtracting answers: those of one part that are new since an earlier version, or all of the part's.
+ *
+ * @param all the whole part's
+ * @param hidesChanges if so, the newer rows are those that must hide what a version dropped or changed, which could lie anywhere
+ */
+record Layer(Thin place, Counts all, Counts newer, boolean hidesChanges) {
+    /** The rows of a histogram, and then those that each of its flags marks. */
+    record Counts(List<Distribution> byFlag) {
+        private static Counts of(Histogram histogram, long[] before) {
+            int cells = histogram.grid().cells();
+            return new Counts(IntStream.rangeClosed(0, histogram.flags())
+                    .mapToObj(flag -> new Distribution(histogram.grid(), cell -> before[flag * cells + cell]))
+                    .toList());
+        }
+
+        static Counts of(Histogram histogram, Predicate<Stratum> taken) {
+            long[] before = new long[(1 + histogram.flags()) * histogram.grid().cells() + 1];
+            histogram.counts().forEach((stratum, counts) -> {
+                if (taken.test(stratum)) {
+                    IntStream.range(0, counts.length).forEach(cell -> before[cell + 1] += counts[cell]);
+                }
+            });
+            Arrays.parallelPrefix(before, Long::sum);
+            return of(histogram, before);
+        }
+
+        Distribution rows() {
+            return byFlag.getFirst();
+        }
+
+        Distribution ones(int flag) {
+            return byFlag.get(1 + flag);
+        }
+
+        Distribution zeros(int flag) {
+            return rows().less(ones(flag));
+        }
+    }
+
+    /** Of each part, and then of each segment with all its folds and of all the rows, since a coarser job may pool other levels. */
+    static List<Layer> allOf(Histogram histogram, int foldCombinations, int rewrites) {
+        List<Layer> layers = new ArrayList<>();
+        int found = Integer.MAX_VALUE;
+        for (int run : new int[] {1, foldCombinations, Integer.MAX_VALUE}) {
+            Map<Integer, Map<Stratum, long[]>> parts = new TreeMap<>();
+            histogram
+                    .counts()
+                    .forEach((stratum, counts) -> parts.computeIfAbsent(stratum.part() / run, _ -> new HashMap<>())
+                            .put(stratum, counts));
+            if (parts.size() < found) {
+                parts.values()
+                        .forEach(own ->
+                                addPart(new Histogram(histogram.grid(), histogram.flags(), own), rewrites, layers));
+            }
+            found = parts.size();
+        }
+        return layers;
+    }
+
+    private static void addPart(Histogram part, int rewrites, List<Layer> layers) {
+        Set<Stratum> strata = part.counts().keySet();
+        int number = strata.stream().mapToInt(Stratum::part).min().orElseThrow();
+        Counts all = Counts.of(part, _ -> true);
+        long[] batches =
+                strata.stream().mapToLong(Stratum::batch).distinct().sorted().toArray();
+        for (long batch : batches) {
+            Counts newer = batch == batches[0] ? all : Counts.of(part, stratum -> stratum.batch() >= batch);
+            layers.add(new Layer(new Thin(number, batch, batch > 0), all, newer, false));
+        }
+        for (int rewrite = 0; rewrite < rewrites; rewrite++) {
+            int bit = 1 << rewrite;
+            Counts hiding = Counts.of(part, stratum -> (stratum.hides() & bit) != 0);
+            layers.add(new Layer(new Thin(number, 0, true), all, hiding, true));
+        }
+    }
+
+    /** Whether one class of its rows allows the edge. */
+    boolean allows(Edge edge, Function<Counts, Distribution> ofClass, int threshold) {
+        Distribution whole = ofClass.apply(all);
+        Distribution own = ofClass.apply(newer);
+        if (hidesChanges) {
+            return edge.isAllowedBy(whole::upTo, own::upTo, threshold);
+        }
+        // If the older rows did not allow it, an earlier answer may lie just beside it, and new rows must hide that.
+        Distribution older = whole.less(own);
+        return edge.isAllowedBy(own::upTo, own::upTo, threshold)
+                && (edge.isAllowedBy(older::upTo, older::upTo, threshold)
+                        || edge.isAllowedBy(whole::upTo, own::upTo, threshold));
+    }
+
+    /** Whether one class has none of its rows or enough in these cells. */
+    boolean allows(int from, int to, Function<Counts, Distribution> ofClass, int threshold) {
+        return ofClass.apply(newer).in(from, to) >= threshold
+                || ofClass.apply(hidesChanges ? all : newer).in(from, to) == 0;
+    }
+
+    /** The levels that it keeps together, for the same reasons as bind an edge. */
+    List<BitSet> poolsOf(Codes codes, int threshold) {
+        BitSet ofAll = poolOf(codes, all.rows(), newer.rows(), threshold);
+        if (hidesChanges) {
+            return List.of(ofAll);
+        }
+        Distribution older = all.rows().less(newer.rows());
+        BitSet ofNewer = poolOf(codes, newer.rows(), newer.rows(), threshold);
+        return ofAll.stream().allMatch(ofNewer::get)
+                ? List.of(ofNewer)
+                : List.of(ofNewer, poolOf(codes, older, older, threshold));
+    }
+
+    private static BitSet poolOf(Codes codes, Distribution rows, Distribution counted, int threshold) {
+        return codes.pool(
+                code -> counted.in(codes.cellOf(code), codes.cellOf(code) + 1),
+                code -> rows.in(codes.cellOf(code), codes.cellOf(code) + 1) > 0,
+                threshold);
+    }
+}

@@ -1,0 +1,296 @@
+package org.larkspur.site.policy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleBiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.groups.Piece;
+import org.larkspur.algebra.reference.PlainEvaluator;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.OutcomeRules;
+import org.larkspur.gate.Verdict;
+import org.larkspur.site.store.Snapshot;
+
+/**
+ * Answers a count of a declared outcome from the certified groups, which alone may show a few events. Every cell must count its
+ * events, or every cell its non-events, in a union of one stored column's groups or in the whole cohort. Any other sum of the outcome
+ * goes to the scan and the gate.
+ */
+final class Outcomes {
+    /** The outcome's values, by their positions among the rows that a fragment is tried on. */
+    private static final double[] VALUES = {1, 0, Double.NaN};
+
+    /** A value of a column, and the group that it lies in. */
+    private record Point(double value, int group) {}
+
+    /** One cell: the columns of the two sides whose product it sums, and the one other column that they read. */
+    private record Cell(int left, int right, Optional<StoredColumn> by) {}
+
+    private final CheckedRows site;
+    private final Snapshot snapshot;
+
+    Outcomes(CheckedRows site) {
+        this.site = site;
+        this.snapshot = site.snapshot();
+    }
+
+    /** The outcome whose events and non-events a 0/1 recipe tells apart, if it reads nothing else. */
+    Optional<StoredColumn> countedBy(RowExpr flag) {
+        Set<StoredColumn> read = RecipeColumn.of(flag, 0).storedBeneath();
+        return read.stream()
+                .findFirst()
+                .filter(column -> read.size() == 1 && isOutcome(column))
+                .filter(column -> {
+                    Matrix values =
+                            valuesOf(List.of(flag), (_, row) -> VALUES[row], 2).get(flag);
+                    return (values.get(0, 0) == 0) != (values.get(1, 0) == 0);
+                });
+    }
+
+    CountedClasses.Outcome of(StoredColumn outcome, Selection rows) {
+        List<StoredColumn> others = site.segments().columnsBeside(outcome.dataset()).stream()
+                .filter(column -> !column.equals(outcome))
+                .toList();
+        return new CountedClasses.Outcome(
+                outcome,
+                rows.declared().stream()
+                        .sorted(Comparator.comparing(RowExpr::lineage))
+                        .reduce(RowExpr.ONE, (some, more) -> some.zip(BinaryOp.AND, more)),
+                others.stream().filter(this::isOutcome).toList(),
+                others.stream().map(this::mostBinsOf).toList(),
+                site.outcomeRules().bins());
+    }
+
+    /** Empty if the fragment is no such count, or if its groups are still to be certified. */
+    Optional<Verdict> answer(Fragment fragment) {
+        if (!site.segments().declaresOutcomes()
+                || !(fragment instanceof Fragment.Sums || fragment instanceof Fragment.Cross)
+                || fragment.cohort()
+                        .leavesOut(snapshot.tables()
+                                .get(fragment.cohort().base())
+                                .holding()
+                                .site())) {
+            return Optional.empty();
+        }
+        Selection rows = site.divisions().of(fragment);
+        Set<StoredColumn> ofFilters = storedBeneath(rows.others());
+        List<StoredColumn> declared = Stream.concat(ofFilters.stream(), storedBeneath(fragment.operands()).stream())
+                .filter(this::isOutcome)
+                .distinct()
+                .toList();
+        if (declared.size() != 1 || !onlyTestsNumbers(fragment, rows, declared.getFirst())) {
+            return Optional.empty();
+        }
+        return cellsOf(fragment, ofFilters, declared.getFirst())
+                .filter(_ -> site.divisions().objectionTo(rows.ofJob()).isEmpty())
+                .flatMap(cells -> Stream.of(rows.own(), rows.ofJob())
+                        .distinct()
+                        .flatMap(division -> answerIn(division, fragment, rows, cells, declared.getFirst()).stream())
+                        .findFirst());
+    }
+
+    private Optional<List<Cell>> cellsOf(Fragment fragment, Set<StoredColumn> ofFilters, StoredColumn outcome) {
+        List<RowExpr> sides = sidesOf(fragment);
+        List<Cell> cells = new ArrayList<>();
+        for (int left = 0; left < sides.getFirst().cols(); left++) {
+            for (int right = 0; right < sides.getLast().cols(); right++) {
+                Set<StoredColumn> read = new HashSet<>(ofFilters);
+                read.addAll(RecipeColumn.of(sides.getFirst(), left).storedBeneath());
+                read.addAll(RecipeColumn.of(sides.getLast(), right).storedBeneath());
+                if (!read.remove(outcome) || read.size() > 1) {
+                    return Optional.empty();
+                }
+                cells.add(new Cell(left, right, read.stream().findFirst()));
+            }
+        }
+        return Optional.of(cells);
+    }
+
+    /** A term then changes only at its constants, so that a few values show what it is in every row. */
+    private boolean onlyTestsNumbers(Fragment fragment, Selection rows, StoredColumn outcome) {
+        Predicate<RecipeColumn> isNumber = step -> step.stored()
+                .filter(column -> !column.equals(outcome) && !column.hasLevelsIn(snapshot))
+                .isPresent();
+        List<RecipeColumn> roots = Stream.concat(fragment.operands().stream(), rows.others().stream())
+                .flatMap(RecipeColumn::allOf)
+                .toList();
+        return roots.stream().noneMatch(isNumber)
+                && RecipeColumn.beneath(roots, _ -> false).stream().allMatch(step -> switch (step.step()
+                        .op()) {
+                    case RowOp.Recall _, RowOp.RandomFold _, RowOp.HeldBy _ -> false;
+                    case RowOp op ->
+                        step.inputs().stream().noneMatch(isNumber)
+                                || (op.isLogical()
+                                        && step.inputs().stream()
+                                                .allMatch(input -> isNumber.test(input)
+                                                        || input.step().op() instanceof RowOp.Constant));
+                });
+    }
+
+    private Optional<Verdict> answerIn(
+            Division division, Fragment fragment, Selection rows, List<Cell> cells, StoredColumn outcome) {
+        CountedClasses classes = new CountedClasses(List.of(), Optional.of(of(outcome, rows)));
+        Map<Optional<StoredColumn>, CertifiedGroups> certified = new HashMap<>();
+        cells.stream()
+                .map(Cell::by)
+                .distinct()
+                .forEach(by -> site.certificates()
+                        .of(site.subjectOf(
+                                by.map(StoredColumn::recipe).orElse(RowExpr.ONE),
+                                by.flatMap(column -> Codes.of(column.declarationIn(snapshot))),
+                                division,
+                                classes))
+                        .ifPresent(groups -> certified.put(by, groups)));
+        if (!site.certificates().missing().isEmpty()
+                || !certified.values().stream().allMatch(CertifiedGroups::countsOutcome)) {
+            return Optional.empty();
+        }
+        List<RowExpr> filters = Stream.concat(
+                        rows.others().stream(),
+                        rows.declared().stream()
+                                .filter(filter -> filter.datasets().size() == 1
+                                        && storedBeneath(List.of(filter)).equals(Set.of(outcome))
+                                        && RowExpr.inputsFirst(List.of(filter)).stream()
+                                                .noneMatch(step -> step.op() instanceof RowOp.RandomFold)))
+                .toList();
+        List<RowExpr> sides = sidesOf(fragment);
+        List<RowExpr> recipes = Stream.concat(sides.stream(), filters.stream()).toList();
+        double[] constants = constantsIn(recipes);
+        Map<Optional<StoredColumn>, List<Point>> points = new HashMap<>();
+        certified.forEach((by, groups) -> points.put(by, pointsOf(groups, constants)));
+        int most = points.values().stream().mapToInt(List::size).max().orElseThrow();
+        Map<RowExpr, Matrix> values = valuesOf(
+                recipes,
+                (column, row) -> {
+                    List<Point> own = points.getOrDefault(Optional.of(column), List.of(new Point(0, 0)));
+                    return column.equals(outcome) ? VALUES[row / most] : own.get(row % most % own.size()).value;
+                },
+                VALUES.length * most);
+
+        Set<Integer> kinds = new HashSet<>();
+        List<OutcomeRules.Count> counts = new ArrayList<>();
+        for (Cell cell : cells) {
+            Map<Integer, Boolean> taken = new HashMap<>();
+            List<Point> own = points.get(cell.by);
+            for (int at = 0; at < own.size(); at++) {
+                boolean isTaken = false;
+                for (int kind = 0; kind < (outcome.gapsIn(snapshot) > 0 ? 3 : 2); kind++) {
+                    int row = kind * most + at;
+                    double term = filters.stream()
+                                    .anyMatch(filter -> values.get(filter).get(row, 0) == 0)
+                            ? 0
+                            : values.get(sides.getFirst()).get(row, cell.left)
+                                    * values.get(sides.getLast()).get(row, cell.right);
+                    if (term != 0) {
+                        kinds.add(term == 1 ? kind : VALUES.length);
+                        isTaken = true;
+                    }
+                }
+                if (Objects.equals(taken.put(own.get(at).group, isTaken), !isTaken)) {
+                    return Optional.empty();
+                }
+            }
+            List<OutcomeRules.Count> ofGroups = taken.keySet().stream()
+                    .filter(taken::get)
+                    .map(group -> certified.get(cell.by).groups().get(group).outcome())
+                    .toList();
+            counts.add(new OutcomeRules.Count(
+                    ofGroups.stream().mapToLong(OutcomeRules.Count::events).sum(),
+                    ofGroups.stream().mapToLong(OutcomeRules.Count::nonEvents).sum()));
+        }
+        return kinds.size() > 1 || kinds.stream().anyMatch(kind -> kind > 1)
+                ? Optional.empty()
+                : Optional.of(site.outcomeRules()
+                        .judge(fragment.resultRows(), fragment.resultCols(), counts, !kinds.contains(1)));
+    }
+
+    /** The ends of each piece, and the numbers at and around each constant within it. */
+    private static List<Point> pointsOf(CertifiedGroups certified, double[] constants) {
+        List<Point> points = new ArrayList<>();
+        for (int group = 0; group < certified.groups().size(); group++) {
+            int own = group;
+            for (Piece piece : certified.groups().get(group).pieces()) {
+                DoubleStream inside = DoubleStream.of(constants)
+                        .flatMap(value -> DoubleStream.of(Math.nextDown(value), value, Math.nextUp(value)))
+                        .filter(value -> value > piece.floor() && value <= piece.high());
+                double lowest = piece.low() == Double.NEGATIVE_INFINITY ? piece.low() : Math.nextUp(piece.floor());
+                DoubleStream.concat(DoubleStream.of(lowest, piece.high()), inside)
+                        .distinct()
+                        .forEach(value -> points.add(new Point(value, own)));
+            }
+        }
+        return points;
+    }
+
+    private static double[] constantsIn(List<RowExpr> recipes) {
+        return DoubleStream.concat(
+                        DoubleStream.of(0),
+                        RowExpr.inputsFirst(recipes).stream()
+                                .flatMapToDouble(step -> step.op() instanceof RowOp.Constant(Matrix row)
+                                        ? DoubleStream.of(row.values())
+                                        : DoubleStream.empty()))
+                .distinct()
+                .toArray();
+    }
+
+    /** On made-up rows. */
+    private static Map<RowExpr, Matrix> valuesOf(
+            List<RowExpr> recipes, ToDoubleBiFunction<StoredColumn, Integer> cellOf, int rows) {
+        return PlainEvaluator.values(
+                recipes,
+                ColumnReader::isRead,
+                step -> {
+                    List<Optional<StoredColumn>> columns =
+                            RecipeColumn.allOf(step).map(RecipeColumn::stored).toList();
+                    double[] cells = new double[rows * step.cols()];
+                    Arrays.setAll(
+                            cells,
+                            at -> columns.get(at % step.cols())
+                                    .map(column -> cellOf.applyAsDouble(column, at / step.cols()))
+                                    .orElse(0.0));
+                    return new Matrix(rows, step.cols(), cells);
+                },
+                rows);
+    }
+
+    private static List<RowExpr> sidesOf(Fragment fragment) {
+        return fragment instanceof Fragment.Sums sums ? List.of(RowExpr.ONE, sums.input()) : fragment.operands();
+    }
+
+    private static Set<StoredColumn> storedBeneath(List<RowExpr> recipes) {
+        return RecipeColumn.beneath(
+                        recipes.stream().flatMap(RecipeColumn::allOf).toList(), _ -> false)
+                .stream()
+                .flatMap(column -> column.stored().stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** A partner's outcome stays strict, since each lender's range is a part of its own. */
+    private boolean isOutcome(StoredColumn column) {
+        return site.segments().isOutcome(column)
+                && !snapshot.isLinked(column.dataset())
+                && (column.isFlagIn(snapshot) || column.declarationIn(snapshot).kind() == Column.Kind.BOOLEAN);
+    }
+
+    private int mostBinsOf(StoredColumn column) {
+        int levels = column.declarationIn(snapshot).levels().size();
+        int ofGaps = column.gapsIn(snapshot) > 0 ? 1 : 0;
+        return column.hasLevelsIn(snapshot) ? Math.max(2, levels) + ofGaps : Integer.MAX_VALUE;
+    }
+}

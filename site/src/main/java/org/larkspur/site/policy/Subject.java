@@ -1,0 +1,50 @@
+package org.larkspur.site.policy;
+
+import java.util.List;
+import java.util.Optional;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Rules;
+
+/**
+ * What one {@link CertifiedGroups} is about.
+ *
+ * @param rows all of a table's, unless the site admits any script
+ * @param codes empty for a number
+ * @param cuts where a number's declared segments begin
+ */
+record Subject(
+        Division division,
+        Cohort rows,
+        Rules rules,
+        boolean isGuarded,
+        CountedClasses classes,
+        RowExpr variable,
+        Optional<Codes> codes,
+        List<Double> cuts) {
+
+    Subject withoutClasses() {
+        return new Subject(division, rows, rules, isGuarded, CountedClasses.NONE, variable, codes, cuts);
+    }
+
+    /** Equal for the subjects that one survey can count. */
+    Lineage ofSurvey() {
+        return Lineage.of("survey")
+                .add(division.snapshot().version().name())
+                .add(division.parts().lineage())
+                .add(division.end() + " " + division.batches() + " " + division.rewritten())
+                .add(rows.lineage())
+                .add(rules + " " + isGuarded)
+                .add(classes.lineage())
+                .build();
+    }
+
+    Lineage lineage() {
+        return Lineage.of("certified groups")
+                .add(ofSurvey())
+                .add(variable.lineage())
+                .add(codes + " " + cuts)
+                .build();
+    }
+}

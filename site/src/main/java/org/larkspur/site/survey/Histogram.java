@@ -1,0 +1,34 @@
+package org.larkspur.site.survey;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * One column's rows in each cell of its grid.
+ *
+ * @param counts for each stratum that has rows: the cells' rows, and then for each flag those of them in which it is not zero
+ */
+public record Histogram(Grid grid, int flags, Map<Stratum, long[]> counts) {
+    /**
+     * Rows that are counted together.
+     *
+     * @param batch the first row of their batch
+     * @param hides a bit for each rewritten dataset whose changes they hide
+     */
+    public record Stratum(int part, long batch, int hides) {}
+
+    /** With the rows of these cells in its first cells, and no others. */
+    public Histogram withCells(int[] taken) {
+        Map<Stratum, long[]> moved = new HashMap<>();
+        counts.forEach((stratum, own) -> {
+            long[] cells = new long[own.length];
+            for (int first = 0; first < own.length; first += grid.cells()) {
+                for (int at = 0; at < taken.length; at++) {
+                    cells[first + at] = own[first + taken[at]];
+                }
+            }
+            moved.put(stratum, cells);
+        });
+        return new Histogram(grid, flags, moved);
+    }
+}
