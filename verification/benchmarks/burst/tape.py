@@ -93,9 +93,9 @@ class _Screen:
     def fitted(self, job: Job, preparation: Preparation) -> Job:
         """A mean needs the count of the gaps, and a PCA every cell of X'X.
 
-        With gaps as zeros, a sum over all the rows less one over the cohort gives the sum over the others.
+        A sum over all the rows less one over the cohort gives the sum over the others.
         """
-        usable = self._common & (self._common_outside if preparation.fill == "zero" else self._countable)
+        usable = self._common & self._common_outside & (self._countable | (preparation.fill == "zero"))
         usable &= self._paired | (not isinstance(job, Pca))
         usable &= np.isin(np.arange(DENSE_COLUMNS), job.design.columns)
         if preparation.tail == "cap" and not isinstance(job, Pca):

@@ -18,10 +18,6 @@ public final class GateProbe {
     public enum Reach {
         /** In each part by which it would judge their count. */
         COHORT,
-        /** The same, and it must allow the bin's edges, or its choice of levels. */
-        BIN,
-        /** As for a bin, in each part by which it would judge any sum of the job. */
-        JOB,
         /** Only among all its rows. */
         SITE
     }
@@ -32,9 +28,7 @@ public final class GateProbe {
     public static double mark(Reach reach) {
         return switch (reach) {
             case COHORT -> MARK;
-            case JOB -> 2 * MARK;
             case SITE -> 3 * MARK;
-            case BIN -> 4 * MARK;
         };
     }
 

@@ -21,17 +21,12 @@ final class Probes {
     private Probes() {}
 
     static void defineIn(Library library) {
-        library.define("probe", "X, perPart?, bins?", Probes::probe);
+        library.define("probe", "X, perPart?", Probes::probe);
     }
 
     private static Value probe(Call call) {
         Graph graph = call.graph();
-        long perPart = call.has("perPart") ? call.size("perPart") : 1;
-        GateProbe.Reach reach = switch (Long.signum(perPart - 1)) {
-            case -1 -> GateProbe.Reach.SITE;
-            case 0 -> call.flag("bins", false) ? GateProbe.Reach.BIN : GateProbe.Reach.COHORT;
-            default -> GateProbe.Reach.JOB;
-        };
+        GateProbe.Reach reach = call.has("perPart") && call.size("perPart") == 0 ? GateProbe.Reach.SITE : GateProbe.Reach.COHORT;
         int width = (int) graph.need(Shapes.width(graph, call.value("X"))).get(0, 0);
         List<Value> answers = new ArrayList<>(List.of(Central.of(Matrix.filled(1, 0, 0))));
         for (int col = 1; col <= width; col++) {

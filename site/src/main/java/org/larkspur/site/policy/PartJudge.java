@@ -48,7 +48,7 @@ final class PartJudge {
         private final Fragment fragment;
         private final Purpose purpose;
         private final Selection rows;
-        private final GateProbe.Reach reach;
+        private final boolean isForJob;
         private final Division division;
         /** Those in which its sets are counted. */
         private final List<Division> divisions;
@@ -61,11 +61,9 @@ final class PartJudge {
             this.fragment = fragment;
             this.purpose = purpose;
             this.rows = site.divisions().of(fragment);
-            this.reach = purpose == Purpose.TRIAL_FOR_JOB
-                    ? GateProbe.Reach.JOB
-                    : GateProbe.reachOf(fragment).orElse(GateProbe.Reach.COHORT);
-            this.division = reach == GateProbe.Reach.JOB ? rows.ofJob() : rows.own();
-            this.onlyCounts = countsRows(fragment) && reach != GateProbe.Reach.JOB;
+            this.isForJob = purpose == Purpose.TRIAL_FOR_JOB;
+            this.division = isForJob ? rows.ofJob() : rows.own();
+            this.onlyCounts = countsRows(fragment) && !isForJob;
             this.divisions = onlyCounts ? division.forCounts() : List.of(division);
         }
 
@@ -83,8 +81,7 @@ final class PartJudge {
         /** The gate then judges all that the later checks would. */
         boolean isLeftToTheGate() {
             return !isDivided()
-                    && reach != GateProbe.Reach.JOB
-                    && ((GateProbe.is(fragment) && reach == GateProbe.Reach.COHORT)
+                    && (GateProbe.is(fragment)
                             || RowExpr.inputsFirst(fragment.roots()).stream()
                                     .noneMatch(step -> step.op().isLogical()));
         }
@@ -125,7 +122,7 @@ final class PartJudge {
                 sum.fragment.cohort().leavesOut(sum.division.table().holding().site())
                         || Bound.countedBy(sum.fragment).isPresent());
         check(open, this::needsDistinctColumns);
-        open.removeIf(sum -> sum.reach == GateProbe.Reach.SITE);
+        open.removeIf(sum -> GateProbe.reachOf(sum.fragment).equals(Optional.of(GateProbe.Reach.SITE)));
         check(open, this::needsCertifiedGroups);
         if (site.certificates().missing().isEmpty()) {
             check(open, this::addSets);
@@ -168,11 +165,11 @@ final class PartJudge {
         }
     }
 
-    /** It reads no row. No difference of two extremes gives a sum, so their edges matter only if a probe asks about them. */
+    /** It reads no row. No difference of two extremes gives a sum, so their edges do not matter. */
     private void needsCertifiedGroups(Sum sum) {
         if (site.screen().splits().isEmpty()
                 || sum.isLeftToTheGate()
-                || (sum.fragment instanceof Fragment.Extremes && sum.reach == GateProbe.Reach.COHORT)) {
+                || sum.fragment instanceof Fragment.Extremes) {
             return;
         }
         Map<RowExpr, List<Split>> byVariable =
@@ -252,7 +249,7 @@ final class PartJudge {
             // What is chance in each small part may be none in all of them together.
             Stream.concat(
                             sum.divisions.stream(),
-                            Stream.of(sum.rows.own()).filter(_ -> sum.reach == GateProbe.Reach.JOB))
+                            Stream.of(sum.rows.own()).filter(_ -> sum.isForJob))
                     .map(Division::plain)
                     .distinct()
                     .forEach(division -> byDivision
@@ -270,7 +267,7 @@ final class PartJudge {
             Function<Sum, Stream<RowExpr>> ofCurves = sum ->
                     // The library looks for a curve's zeros beside other columns, and sums nothing by them.
                     tests.get(sum).stream()
-                            .filter(test -> (!GateProbe.is(sum.fragment) || sum.reach == GateProbe.Reach.JOB)
+                            .filter(test -> !GateProbe.is(sum.fragment)
                                     && grouping.isOfCurve(test));
             Map<RowExpr, Thin> near = known.coincidingAmong(
                     sums.stream().flatMap(sum -> tests.get(sum).stream()).collect(Collectors.toSet()),
@@ -294,7 +291,7 @@ final class PartJudge {
     /** Those by which it sums or counts other columns. */
     private Set<RowExpr> testsOf(Sum sum) {
         boolean sumsEachAlone =
-                sum.rows.others().isEmpty() && sum.fragment.operands().size() == 1 && sum.reach != GateProbe.Reach.JOB;
+                sum.rows.others().isEmpty() && sum.fragment.operands().size() == 1 && !sum.isForJob;
         List<RecipeColumn> roots = sum.roots().stream()
                 .filter(root -> !sumsEachAlone || grouping.mixesColumns(root))
                 .toList();

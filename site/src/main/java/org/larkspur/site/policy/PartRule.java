@@ -87,6 +87,9 @@ public final class PartRule {
         List<Optional<Verdict>> faults =
                 evaluator.inspect(step.attempt, step.analyst, step.snapshot, step.threshold, step.work);
 
+        Segments segments = step.approvals.segmentsOf(step.snapshot.holdings());
+        boolean isApproved = isGuarded && screen.conditions().isEmpty();
+
         Ruling[] rulings = new Ruling[fragments.size()];
         SortedMap<Integer, Fragment> open = new TreeMap<>();
         for (int i = 0; i < rulings.length; i++) {
@@ -94,6 +97,8 @@ public final class PartRule {
             rulings[i] = Ruling.WHOLE;
             if (isJudged && plain.get(i).isEmpty()) {
                 rulings[i] = new Ruling.Decided(new Verdict.Forgotten());
+            } else if (isApproved && plain.get(i).filter(own -> Bound.countedBy(own).isEmpty() && Scales.leaveTheRange(own)).isPresent()) {
+                rulings[i] = Ruling.refusing(Refusal.EXTREME_SCALE);
             } else if (faults.get(i).isPresent()) {
                 rulings[i] = new Ruling.Decided(faults.get(i).orElseThrow());
             } else if (isJudged && i >= step.probes && !(fragments.get(i) instanceof Fragment.LogitFit)) {
@@ -109,8 +114,18 @@ public final class PartRule {
                                 || !(rows.version().equals(step.snapshot.version())
                                         || rows.isLinked(
                                                 entry.getValue().cohort().base())));
+                Admissions known = new Admissions(checks, rows, segments, isApproved ? "" : step.script.name(), rulesOf(step, rows));
+                own.entrySet().removeIf(entry -> known.of(entry.getValue())
+                        .map(ruling -> rulings[entry.getKey()] = rulings[entry.getKey()].and(ruling))
+                        .isPresent());
+                if (own.isEmpty()) {
+                    return CompletableFuture.completedFuture(null);
+                }
                 return rulingsOn(own, step, screen, rows, Map.of())
-                        .thenAccept(found -> found.forEach((i, ruling) -> rulings[i] = rulings[i].and(ruling)));
+                        .thenAccept(found -> found.forEach((i, ruling) -> {
+                            known.note(own.get(i), ruling);
+                            rulings[i] = rulings[i].and(ruling);
+                        }));
             });
         }
         return ruled.thenCompose(_ -> carriedOut(rulings, step, scan));
@@ -166,12 +181,7 @@ public final class PartRule {
         SortedMap<Integer, Fragment> sums = new TreeMap<>();
         fragments.forEach((i, fragment) -> {
             try {
-                if (isGuarded
-                        && site.screen().conditions().isEmpty()
-                        && Bound.countedBy(fragment).isEmpty()
-                        && Scales.leaveTheRange(fragment)) {
-                    rulings.put(i, Ruling.refusing(Refusal.EXTREME_SCALE));
-                } else if (fragment instanceof Fragment.Groups asked) {
+                if (fragment instanceof Fragment.Groups asked) {
                     lists.answer(asked).ifPresent(ruling -> rulings.put(i, ruling));
                 } else {
                     Optional.of(fragment)
@@ -185,8 +195,7 @@ public final class PartRule {
                 rulings.put(i, Ruling.refusing(denial.refusal));
             }
         });
-        Iterator<Ruling> found = new SumRulings(site, judge, step.script.name())
-                .on(List.copyOf(sums.values()))
+        Iterator<Ruling> found = SumRulings.on(List.copyOf(sums.values()), judge)
                 .iterator();
         sums.keySet().forEach(i -> rulings.put(i, found.next()));
         return rulings;

@@ -86,11 +86,11 @@ final class Segments {
         return policy.bins();
     }
 
-    /** Equal for policies that declare the same segments of the same datasets. */
+    /** Equal for policies that declare the same segments, folds, outcomes and formulas of the same datasets. */
     Lineage lineage() {
         return Lineage.of("segments")
                 .add(holdings.keySet().toString())
-                .add(policy.segments().toString())
+                .add(policy.segments() + " " + policy.foldSeeds() + " " + policy.outcomes() + " " + policy.derived())
                 .build();
     }
 

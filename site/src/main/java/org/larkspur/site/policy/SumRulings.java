@@ -15,55 +15,27 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 
 /**
- * Turns the objections to a step's sums into rulings, and remembers those that admit. Jobs share a table of moments, so a table is not
+ * Turns the objections to a step's sums into rulings. Jobs share a table of moments, so a table is not
  * refused for some of its columns: they are withheld, and the rest is judged again.
  */
 final class SumRulings {
-    private static final Findings.Kind<Ruling.Admitted> ADMITTED = new Findings.Kind<>(
-            "admitted", own -> (own.left().size() + own.right().size()) / Byte.SIZE);
+    private SumRulings() {}
 
-    private final CheckedRows site;
-    private final PartJudge judge;
-    private final String job;
-
-    /** @param job names the script with its arguments */
-    SumRulings(CheckedRows site, PartJudge judge, String job) {
-        this.site = site;
-        this.judge = judge;
-        // An approved script's sums are judged alike in every job.
-        this.job = site.screen().conditions().isEmpty() ? "" : job;
-    }
-
-    List<Ruling> on(List<Fragment> sums) {
-        List<Findings.Question<Ruling.Admitted>> questions =
-                sums.stream().map(this::questionOf).toList();
-        List<Ruling> rulings = new ArrayList<>();
-        List<Integer> open = new ArrayList<>();
-        for (int i = 0; i < sums.size(); i++) {
-            Optional<Ruling.Admitted> known = findingsOn(sums.get(i)).known(questions.get(i));
-            rulings.add(known.orElse(Ruling.WHOLE));
-            if (known.isEmpty()) {
-                open.add(i);
-            }
-        }
+    static List<Ruling> on(List<Fragment> sums, PartJudge judge) {
+        List<Ruling> rulings = new ArrayList<>(Collections.nCopies(sums.size(), Ruling.WHOLE));
+        List<Integer> open = IntStream.range(0, sums.size()).boxed().collect(Collectors.toCollection(ArrayList::new));
         while (!open.isEmpty()) {
             List<Fragment> asked = open.stream()
                     .map(i -> without((Ruling.Admitted) rulings.get(i), sums.get(i)))
                     .toList();
             Iterator<List<Objection>> found =
                     judge.objectionsTo(asked, PartJudge.Purpose.RELEASE).iterator();
-            if (!site.certificates().missing().isEmpty()) {
-                break;
-            }
             open.removeIf(i -> {
                 List<Objection> objections = found.next();
-                Ruling.Admitted before = (Ruling.Admitted) rulings.get(i);
-                if (objections.isEmpty()) {
-                    findingsOn(sums.get(i)).keep(questions.get(i), before);
-                    return true;
+                if (!objections.isEmpty()) {
+                    rulings.set(i, after(objections, (Ruling.Admitted) rulings.get(i), sums.get(i)));
                 }
-                rulings.set(i, after(objections, before, sums.get(i)));
-                return rulings.get(i) instanceof Ruling.Decided;
+                return objections.isEmpty() || rulings.get(i) instanceof Ruling.Decided;
             });
         }
         return rulings;
@@ -105,17 +77,4 @@ final class SumRulings {
                         .toArray());
     }
 
-    private Findings findingsOn(Fragment sum) {
-        return site.findingsOn(site.snapshot().tables().get(sum.cohort().base()));
-    }
-
-    private Findings.Question<Ruling.Admitted> questionOf(Fragment sum) {
-        Lineage name = Lineage.of("sum")
-                .add(ScoreShape.of(sum))
-                .add(site.segments().lineage())
-                .add(site.snapshot().version().name())
-                .add(job)
-                .build();
-        return ADMITTED.about(name, site.rules().threshold());
-    }
 }

@@ -1,5 +1,6 @@
 package org.larkspur.site.policy;
 
+import org.larkspur.algebra.UnaryOp;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,11 +28,15 @@ import org.larkspur.site.store.Snapshot;
  * each side of the test, those with arrears, and those with arrears on each side.
  *
  * <p>A cell's <i>factors</i> are the tests and stored columns whose product it is. They are found through shifts, scales and
- * curves of one value, since an analyst can undo those. Any other test or column in a cell counts by itself.
+ * curves of one value, since an analyst can undo those, and each term of a sum has its own. Any other test or column in a cell counts by itself.
  */
 final class SummedSets {
     /** Far more steps than lie between a cell and its factors, unless a loop has carried it. */
     private static final int DEEPEST_FACTOR = 128;
+
+    private static final int MOST_TERMS = 64;
+    /** One term, in which no factor is known. */
+    private static final List<Set<RowExpr>> OPAQUE = List.of(Set.of());
 
     private final Fragment fragment;
     private final Snapshot snapshot;
@@ -39,8 +44,10 @@ final class SummedSets {
     private final List<RecipeColumn> filters;
     private final Set<RowExpr> joints;
 
-    /** Nothing for a constant. */
-    private final Map<RecipeColumn, Optional<Set<RowExpr>>> factors = new HashMap<>();
+    /** Those of each term that varies. */
+    private final Map<RecipeColumn, List<Set<RowExpr>>> factors = new HashMap<>();
+
+    private final Map<RowExpr, Boolean> scores = new HashMap<>();
 
     /**
      * @param fragment without kept values or perturbed steps
@@ -67,7 +74,8 @@ final class SummedSets {
         List<RecipeColumn> common = new ArrayList<>(filters);
         if (GateProbe.is(fragment)) {
             // It sends no count, and so tells nothing of the rows that it leaves out.
-            action.accept(SummedSet.where(union(productOf(left, 0), productOf(common, 0))));
+            common.addAll(left);
+ productOf(common, 0).forEach(product -> action.accept(SummedSet.where(product)));
             return;
         }
         List<RecipeColumn> others = new ArrayList<>();
@@ -91,10 +99,12 @@ final class SummedSets {
         try (LeftOvers leftOvers = new LeftOvers(workspace)) {
             Consumer<SummedSet> sets = action.andThen(leftOvers::add);
             addEachAlone(others, sets);
-            if (onlyBins) {
-                addProductsWithTests(distinctFactorsOf(left), distinctFactorsOf(right), productOf(common, 0), sets);
-            } else {
-                addProducts(distinctFactorsOf(left), distinctFactorsOf(right), productOf(common, 0), sets);
+            for (Set<RowExpr> ofAll : productOf(common, 0)) {
+                if (onlyBins) {
+                    addProductsWithTests(distinctFactorsOf(left), distinctFactorsOf(right), ofAll, sets);
+                } else {
+                    addProducts(distinctFactorsOf(left), distinctFactorsOf(right), ofAll, sets);
+                }
             }
             leftOvers.forEach(action);
         }
@@ -131,7 +141,7 @@ final class SummedSets {
             } else if (isStored(column)) {
                 addProduct(Set.of(column.recipe()), sets);
             } else if (isFilled(column)) {
-                factorsOf(column, 0).ifPresent(product -> addProduct(product, sets));
+                factorsOf(column, 0).forEach(product -> addProduct(product, sets));
             }
         }
     }
@@ -245,16 +255,16 @@ final class SummedSets {
         return StoredColumn.of(factor).stream().allMatch(stored -> stored.hasZerosIn(snapshot));
     }
 
-    private Optional<Set<RowExpr>> factorsOf(RecipeColumn column, int depth) {
+    private List<Set<RowExpr>> factorsOf(RecipeColumn column, int depth) {
         if (!factors.containsKey(column)) {
-            factors.put(column, depth < DEEPEST_FACTOR ? findFactors(column, depth + 1) : Optional.of(Set.of()));
+            factors.put(column, depth < DEEPEST_FACTOR ? findFactors(column, depth + 1) : OPAQUE);
         }
         return factors.get(column);
     }
 
-    private Optional<Set<RowExpr>> findFactors(RecipeColumn column, int depth) {
+    private List<Set<RowExpr>> findFactors(RecipeColumn column, int depth) {
         if (isTest(column) || isStored(column)) {
-            return Optional.of(Set.of(column.recipe()));
+            return List.of(Set.of(column.recipe()));
         }
         List<RecipeColumn> inputs = column.inputs();
         if (isFilled(column)) {
@@ -263,25 +273,60 @@ final class SummedSets {
         if (isResidualOfSparseAmount(column)) {
             return factorsOf(inputs.getFirst(), depth);
         }
-        List<Set<RowExpr>> varying = new ArrayList<>();
-        for (RecipeColumn input : inputs) {
-            factorsOf(input, depth).ifPresent(varying::add);
-        }
-        boolean chooses = column.step().op() instanceof RowOp.Choose;
+        List<List<Set<RowExpr>>> varying = inputs.stream()
+                .map(input -> factorsOf(input, depth))
+                .filter(terms -> !terms.isEmpty())
+                .toList();
+        RowOp op = column.step().op();
+        boolean chooses = op instanceof RowOp.Choose;
+        boolean adds = column.is(BinaryOp.ADD) || column.is(BinaryOp.SUBTRACT);
         if (varying.isEmpty()) {
             // A score is no constant even at a fit's start. As at the gate, the first gradient needs no defaults in
             // every level.
-            return column.step().op() instanceof RowOp.Recall || column.step().op() instanceof RowOp.Product
-                    ? Optional.of(Set.of())
-                    : Optional.empty();
+            return op instanceof RowOp.Recall || op instanceof RowOp.Product ? OPAQUE : List.of();
         } else if (column.is(BinaryOp.MULTIPLY) || (chooses && varying.size() < 3)) {
-            return Optional.of(productOf(inputs, depth));
+            return withoutOwnGaps(productOf(inputs, depth));
+        } else if (adds && (varying.size() == 1 || !hasScore(column))) {
+            List<Set<RowExpr>> terms = varying.stream().flatMap(List::stream).distinct().toList();
+            return terms.size() > MOST_TERMS ? OPAQUE : withoutOwnGaps(terms);
         }
+        List<Set<RowExpr>> first = varying.getFirst();
         boolean followsFirst = chooses
                 || column.is(BinaryOp.DIVIDE)
                 || varying.size() == 1
-                || (varying.getFirst().size() == 1 && varying.stream().allMatch(varying.getFirst()::equals));
-        return Optional.of(followsFirst ? varying.getFirst() : Set.of());
+                || (first.size() == 1 && first.getFirst().size() == 1 && varying.stream().allMatch(first::equals));
+        boolean isLinear = column.is(BinaryOp.DIVIDE) || op.equals(new RowOp.Unary(UnaryOp.NEGATE));
+        return followsFirst && (first.size() == 1 || isLinear) ? first : OPAQUE;
+    }
+
+    /** However a fill is spelled, it is the column that is summed, and its gaps count by themselves. */
+    private static List<Set<RowExpr>> withoutOwnGaps(List<Set<RowExpr>> terms) {
+        Set<RowExpr> all = terms.stream().flatMap(Set::stream).collect(Collectors.toSet());
+        return all.size() < 2
+                ? terms
+                : terms.stream()
+                        .filter(term -> term.size() != 1 || !isGapsOfAny(term.iterator().next(), all))
+                        .map(term -> term.stream()
+                                .filter(factor -> !isGapsOfAny(factor, term))
+                                .collect(Collectors.toSet()))
+                        .distinct()
+                        .toList();
+    }
+
+    /** Whether it asks nothing but whether one of these stored columns is missing. */
+    private static boolean isGapsOfAny(RowExpr factor, Set<RowExpr> factors) {
+        RecipeColumn test = RecipeColumn.of(factor, 0);
+        if (RecipeColumn.beneath(List.of(test), RecipeColumn::testsGaps).stream().anyMatch(SummedSets::isStored)) {
+            return false;
+        }
+        Set<StoredColumn> tested = test.storedBeneath();
+        return tested.size() == 1 && factors.contains(tested.iterator().next().recipe());
+    }
+
+    /** A label less its prediction is no sum of two terms, or no level could be fitted that has a few defaults. */
+    private boolean hasScore(RecipeColumn column) {
+        return scores.computeIfAbsent(column.step(), step -> RowExpr.inputsFirst(List.of(step)).stream()
+                .anyMatch(own -> own.op() instanceof RowOp.Product || own.op() instanceof RowOp.Recall));
     }
 
     /** An analyst can add the predictions back. If one loan of a level has a loss, a fit's gradient then gives that loss. */
@@ -296,10 +341,19 @@ final class SummedSets {
                         .anyMatch(step -> step.op() instanceof RowOp.Product);
     }
 
-    private Set<RowExpr> productOf(List<RecipeColumn> terms, int depth) {
-        Set<RowExpr> all = new HashSet<>();
-        terms.forEach(column -> factorsOf(column, depth).ifPresent(all::addAll));
-        return all;
+    /** The terms of the product, multiplied out. That of constants has one, without factors. */
+    private List<Set<RowExpr>> productOf(List<RecipeColumn> multiplied, int depth) {
+        List<Set<RowExpr>> terms = OPAQUE;
+        for (RecipeColumn column : multiplied) {
+            List<Set<RowExpr>> own = factorsOf(column, depth);
+            if (!own.isEmpty() && terms.size() * own.size() <= MOST_TERMS) {
+                terms = terms.stream()
+                        .flatMap(term -> own.stream().map(other -> union(term, other)))
+                        .distinct()
+                        .toList();
+            }
+        }
+        return terms;
     }
 
     /** As at the gate, a comparison that only joins the pieces of a continuous function is none. */

@@ -532,20 +532,28 @@ class PartRuleTest {
     }
 
     @Test
-    @KnownIssue(value = "X16: a column that is filled by adding to it is not looked through", symptom = "the sum left")
-    void anAmountThatIsFilledByAdditionHidesNoExceptionOutsideACohort() throws IOException {
+    void noSpellingOfAFillOrASumHidesAnExceptionOutsideACohort() throws IOException {
         add(0, 3000);
         book.forEach((key, row) -> row[OTHER] =
                 row[DEBT] >= 20 && key % 7 == 0 ? Double.NaN : row[DEBT] >= 20 || key == 1 ? row[OTHER] : 0);
         open(50, "");
-        RowExpr gaps = site.column("other").map(UnaryOp.IS_NAN);
-        RowExpr withZeros = gaps.choose(RowExpr.constant(0), site.column("other"));
-        RowExpr withMeans = withZeros.zip(BinaryOp.ADD, gaps.zip(BinaryOp.MULTIPLY, RowExpr.constant(4000)));
+        RowExpr other = site.column("other");
+        RowExpr gaps = other.map(UnaryOp.IS_NAN);
+        RowExpr mean = RowExpr.constant(4000);
+        RowExpr withZeros = gaps.choose(RowExpr.constant(0), other);
         RowExpr cohort = site.test("debt", BinaryOp.GREATER_OR_EQUAL, 20);
 
-        assertRefused(site.sum(withZeros, cohort), Refusal.NEARLY_CONSTANT);
-        assertCleared(site.sum(withMeans));
-        assertStays(site.sum(withMeans, cohort));
+        for (RowExpr spelling : List.of(
+                withZeros,
+                withZeros.zip(BinaryOp.ADD, gaps.zip(BinaryOp.MULTIPLY, mean)),
+                mean.zip(BinaryOp.ADD, withZeros.zip(BinaryOp.SUBTRACT, gaps.map(UnaryOp.NOT).zip(BinaryOp.MULTIPLY, mean))),
+                gaps.choose(mean, other.zip(BinaryOp.MIN, RowExpr.constant(8000))),
+                gaps.map(UnaryOp.NOT).choose(other, mean),
+                withZeros.zip(BinaryOp.ADD, site.column("income")))) {
+            assertCleared(site.sum(spelling));
+            assertCleared(site.sum(spelling, site.test("debt", BinaryOp.GREATER_OR_EQUAL, 50)));
+            assertRefused(site.sum(spelling, cohort), Refusal.NEARLY_CONSTANT);
+        }
     }
 
     private static void assertStays(Verdict verdict) {
