@@ -1,4 +1,4 @@
-"""Weighted bins, merges by risk, the points table, and expressions that are infinite in a few rows."""
+"""Weighted bins, merged levels, the points table, and expressions that are infinite in a few rows."""
 
 import subprocess
 import sys
@@ -128,36 +128,39 @@ def test_rows_of_weight_zero_teach_nothing(client):
     "column, where, expected",
     [
         ("status", None, ["best | middle", "worst"]),
-        ("channel", None, ["direct | safe", "risky"]),
-        ("channel", "fold(5, 1) != 1", ["direct | safe", "risky"]),
+        ("channel", None, ["direct | risky", "safe"]),
+        ("channel", "fold(5, 1) != 1", ["direct | risky", "safe"]),
         ("status", 'site("small")', ["best | middle", "worst"]),
-        ("safe_gaps", None, None),
     ],
 )
-def test_a_bin_that_is_refused_joins_its_neighbour_in_risk(client, column, where, expected):
-    table = client.woe("loans", column, "bad", where=where).table
-    assert list(table.index) == expected if expected else table.index[0].endswith("(missing)") and len(table) > 2
+def test_a_level_with_few_events_joins_the_next_in_order_with_a_warning(client, column, where, expected):
+    with pytest.warns(UserWarning, match="merged by their order.*`outcomes`"):
+        table = client.woe("loans", column, "bad", where=where).table
+    assert list(table.index) == expected
     if where is None:
         assert_array_equal(table.events, [LOANS.bad[rows].sum() for rows in members(LOANS[column], table)])
         assert list(client.means("loans", "bad", by=column).index) == list(table.index)
 
 
-@pytest.mark.parametrize("column", ["status", "channel"])
-def test_no_level_is_counted_by_class_at_a_lender_that_must_merge_it(client, column):
-    client.woe("loans", column, "bad")
-    counted_at = [rows.tolist() for rows in calls_of(client, "classTotals", "siteRows(member)")]
-    assert counted_at == {"status": [[[LARGE]]], "channel": []}[column]
+@pytest.mark.parametrize("column", ["status", "channel", "safe_gaps"])
+def test_no_bin_that_is_counted_on_the_way_has_a_few_events_at_a_lender(client, column):
+    table = client.woe("loans", column, "bad", bins=1000).table
+    (counted,) = calls_of(client, "withBothClasses", 'bins[, "count":"events"]')
+    assert len(table) > 1
+    assert_array_equal(counted, table[["count", "events"]])
+    for rows in members(LOANS[column], table):
+        assert LOANS.bad[:LARGE][rows[:LARGE]].sum() >= 50 and LOANS.bad[LARGE:][rows[LARGE:]].sum() >= 50
 
 
 def test_a_level_with_few_rows_joins_the_next_in_order(client):
     assert list(client.histogram("loans", "grade").index) == ["A", "B", "F | G"]
 
 
-def test_ranking_the_levels_for_a_flags_mean_does_not_count_its_few_zeros(client):
+def test_a_flags_mean_does_not_count_its_few_zeros(client):
     table = client.means("loans", "paid", by="status")
-    assert_allclose(table.paid, [LOANS.paid[rows].mean() for rows in members(LOANS.status, table)], rtol=1e-9)
-    counted_at = calls_of(client, "classTotals", "siteRows(member)")
-    assert not counted_at and calls_of(client, "sampledRates", "siteRows(member)")
+    rows = members(LOANS.status, table)
+    assert_allclose(table.paid, [LOANS.paid[own].mean() for own in rows], rtol=1e-9)
+    assert all((LOANS.paid[:LARGE][own[:LARGE]] == 0).sum() >= 50 for own in rows)
 
 
 STRANGERS = pd.DataFrame(

@@ -69,12 +69,19 @@ def logit(client, column, where=None, **options):
     return LogisticRegression(penalty=None, client=client, **options).fit("loans", "bad", [column], where=where)
 
 
-@pytest.mark.parametrize("impute", ["auto", "median"])
-@pytest.mark.parametrize(("column", "asked"), [("arrears", 0), ("insured", 1), ("income", LOANS.income.median() // 1000)])
-def test_a_few_gaps_get_no_other_fill_than_was_asked_for(client, column, asked, impute):
+@pytest.mark.parametrize(("column", "asked"), [("insured", 1), ("income", LOANS.income.median() // 1000)])
+def test_a_few_gaps_get_no_other_fill_than_was_asked_for(client, column, asked):
     with pytest.raises(errors.TooFewRows, match=f"gaps of '{column}' cannot be filled with {asked:.0f}") as refusal:
-        logit(client, column, impute=impute)
+        logit(client, column, impute="median")
     assert 'impute="fixed"' in refusal.value.hint
+
+
+@pytest.mark.parametrize(("column", "fill"), [("arrears", 0), ("insured", 0), ("income", 20000)])
+def test_by_default_they_get_the_certified_fill_and_a_warning(client, column, fill):
+    with pytest.warns(UserWarning, match=f"gaps of '{column}' are filled with {fill}:"):
+        model = logit(client, column)
+    assert model.preprocess({column: [np.nan]})[column].item() == client.usable("loans", column).fill.item() == fill
+    assert_matches_statsmodels(model, LOANS)
 
 
 @pytest.mark.parametrize("column", ["income", "fee"])
@@ -91,12 +98,12 @@ def test_a_median_that_the_sites_take_is_given(client):
 
 def test_the_fixed_fill_may_be_asked_for(client):
     model = LogisticRegression(penalty=None, impute="fixed", client=client).fit("loans", "bad", ["arrears", "bonus"])
-    assert_allclose(model.preprocess({"arrears": [np.nan], "bonus": [np.nan]}), [[3, LOANS.bonus.mean()]], rtol=1e-9)
+    assert_allclose(model.preprocess({"arrears": [np.nan], "bonus": [np.nan]}), [[0, LOANS.bonus.mean()]], rtol=1e-9)
     assert_matches_statsmodels(model, LOANS)
 
 
 def test_a_cohort_without_those_gaps_is_fitted_and_its_model_scores_none(client):
-    model = logit(client, "arrears", LONG)
+    model = logit(client, "arrears", LONG, impute="mean")
     assert_matches_statsmodels(model, LOANS[LOANS.term == "long"])
     with pytest.raises(ValueError, match="'arrears' has missing values"):
         model.predict_proba(LOANS)

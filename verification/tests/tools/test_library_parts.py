@@ -69,7 +69,7 @@ def rows_between(edges, rows):
 def bins_of_homes(cluster, **args):
     """For boat, own and rent, in the order of their codes."""
     lines = np.split(call(cluster, "means", columns="income", by="home", **args).outputs["bins"], 2)[0]
-    return lines[np.argsort(lines[:, 12]), 13].tolist()
+    return lines[np.argsort(lines[:, 9]), 10].tolist()
 
 
 def assert_none_or_fifty(counts):

@@ -102,9 +102,6 @@ class LibraryBinsTest {
     }
 
     @Test
-    @KnownIssue(
-            value = "X13: a column and its logarithm are counted in bins of their own",
-            symptom = "lie between two cells of count")
     void theHistogramsOfAColumnAndItsLogarithmDifferByNoFewRows() throws IOException {
         Lender north = open("north", 600);
         for (String column : List.of("debt", "log(debt)")) {
@@ -170,7 +167,7 @@ class LibraryBinsTest {
     /** The safest level has too few defaults to be counted, and is as small as the riskiest. */
     @ParameterizedTest
     @CsvSource({"50, 11000", "100, 12000"})
-    void aLevelJoinsTheNearestInRiskBesideASmallerLenderOrUnderAHigherThreshold(int threshold, int rowsOfSouth)
+    void aLevelJoinsItsNeighbourBesideASmallerLenderOrUnderAHigherThreshold(int threshold, int rowsOfSouth)
             throws IOException {
         int[] homes = {0, 1, 1, 2, 2, 2, 3, 3, 3, 4, 4, 5};
         double[] risks = {0.01, 0.06, 0.15, 0.25, 0.35, 0.5};
@@ -183,7 +180,7 @@ class LibraryBinsTest {
                 Consortium.run("woe", Map.of("data", "loans", "columns", "home", "label", "bad"), lenders), "bins");
 
         assertThat(IntStream.range(0, risks.length)
-                        .mapToObj(line -> lines.get(line, 12) + " in " + lines.get(line, 13)))
+                        .mapToObj(line -> lines.get(line, 9) + " in " + lines.get(line, 10)))
                 .containsExactly("1.0 in 1.0", "2.0 in 1.0", "3.0 in 2.0", "4.0 in 3.0", "5.0 in 4.0", "6.0 in 5.0");
     }
 
