@@ -5,6 +5,9 @@ import numpy as np
 THRESHOLD = 50
 MOST_CODES, LARGEST_CODE = 12, 99
 ROWS_AT_ONCE = 1 << 16
+# Among more rows, no two of the tape's columns agree in all but a few.
+MOST_ROWS_ALIKE = 1000
+ODDS_OF_CHANCE = 4
 
 
 class LenderRules:
@@ -37,6 +40,16 @@ class LenderRules:
         known, filled = (~np.isnan(cells)).sum(axis=0), (abs(cells) > 0).sum(axis=0)
         exceptions = _are_few(filled) & (np.where(self._amount, 2, 10) * filled < known)
         return (_are_few(known) | exceptions) & ~self._flag
+
+    def alike_among(self, cells: np.ndarray) -> np.ndarray:
+        """The amounts that equal an earlier number in all but a few of these rows."""
+        alike = np.zeros(cells.shape[1], dtype=bool)
+        for at in np.flatnonzero(self._amount & (len(cells) <= MOST_ROWS_ALIKE)):
+            own, earlier = cells[:, [at]], cells[:, :at][:, ~self._flag[:at]]
+            differing = ((earlier != own) & ~(np.isnan(earlier) & np.isnan(own))).sum(axis=0)
+            agreeing = ((earlier == own) & (own != 0)).sum(axis=0)
+            alike[at] = (_are_few(differing) & (differing <= ODDS_OF_CHANCE * agreeing)).any()
+        return alike
 
 
 def _shared_rows(members: np.ndarray) -> np.ndarray:

@@ -80,7 +80,8 @@ class _Screen:
             if each in rules:
                 self._rare_pairs |= rules[each].rare_pairs
                 self._countable &= ~rules[each].near_gaps
-                self._common_outside &= ~rules[each].thin_among(cells[~inside[first:end]])
+                outside = cells[~inside[first:end]]
+                self._common_outside &= ~rules[each].thin_among(outside) & ~rules[each].alike_among(outside)
             gaps = np.isnan(cells)
             filled = (~gaps & (cells != 0))[inside[first:end]]
             self._common &= filled.sum(axis=0) >= FEWEST_TERMS

@@ -20,7 +20,8 @@ final class Python {
                 return python;
             }
         }
-        throw new CommandFailure("found no Python 3 with NumPy and SciPy; install them, or name one in LARKSPUR_PYTHON");
+        throw new CommandFailure(
+                "found no Python 3 with NumPy and SciPy; install them, or name one in LARKSPUR_PYTHON");
     }
 
     private static boolean hasSciPy(String python) throws InterruptedException {

@@ -50,7 +50,8 @@ final class Consortium {
     }
 
     private static void combine(Demand demand, List<Answer> answers) {
-        if (demand.fragment() instanceof Fragment.Groups asked && answers.stream().allMatch(Cells.class::isInstance)) {
+        if (demand.fragment() instanceof Fragment.Groups asked
+                && answers.stream().allMatch(Cells.class::isInstance)) {
             List<GroupList> lists = answers.stream()
                     .map(answer -> GroupList.of(asked, ((Cells) answer).values()))
                     .toList();

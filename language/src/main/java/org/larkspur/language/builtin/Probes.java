@@ -26,7 +26,8 @@ final class Probes {
 
     private static Value probe(Call call) {
         Graph graph = call.graph();
-        GateProbe.Reach reach = call.has("perPart") && call.size("perPart") == 0 ? GateProbe.Reach.SITE : GateProbe.Reach.COHORT;
+        GateProbe.Reach reach =
+                call.has("perPart") && call.size("perPart") == 0 ? GateProbe.Reach.SITE : GateProbe.Reach.COHORT;
         int width = (int) graph.need(Shapes.width(graph, call.value("X"))).get(0, 0);
         List<Value> answers = new ArrayList<>(List.of(Central.of(Matrix.filled(1, 0, 0))));
         for (int col = 1; col <= width; col++) {

@@ -5,10 +5,11 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.gate.Rules;
 import org.larkspur.site.store.Snapshot;
+
 /** Remembers the sums that the {@link PartRule} has admitted, by their {@link ScoreShape}. A fit's later iterations cost a lookup each. */
 final class Admissions {
-    private static final Findings.Kind<Ruling.Admitted> ADMITTED =
-            new Findings.Kind<>("admitted", own -> (own.left().size() + own.right().size()) / Byte.SIZE);
+    private static final Findings.Kind<Ruling.Admitted> ADMITTED = new Findings.Kind<>(
+            "admitted", own -> (own.left().size() + own.right().size()) / Byte.SIZE);
 
     private final PolicyChecks checks;
     private final Snapshot snapshot;
@@ -41,6 +42,7 @@ final class Admissions {
     }
 
     private Findings.Question<Ruling.Admitted> questionOf(Fragment sum) {
-        return ADMITTED.about(Lineage.of("sum").add(terms).add(ScoreShape.of(sum)).build(), 0);
+        return ADMITTED.about(
+                Lineage.of("sum").add(terms).add(ScoreShape.of(sum)).build(), 0);
     }
 }

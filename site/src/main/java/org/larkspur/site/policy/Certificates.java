@@ -5,10 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.larkspur.algebra.Lineage;
-import org.larkspur.algebra.fragment.Refusal;
-import org.larkspur.gate.Declined;
 
 /** The certified groups as one check sees them. It notes those that are still to be certified, and the check is then run again. */
 final class Certificates {
@@ -26,11 +23,7 @@ final class Certificates {
     Optional<CertifiedGroups> of(Subject subject) {
         Lineage name = subject.lineage();
         if (surveyed.containsKey(name)) {
-            try {
-                return Optional.of(surveyed.get(name).join());
-            } catch (CompletionException failure) {
-                throw new Denial(Declined.verdictOf(failure).answer() instanceof Refusal own ? own : Refusal.MALFORMED);
-            }
+            return Optional.of(Denial.unlessDone(surveyed.get(name)));
         }
         Optional<CertifiedGroups> known = missing.containsKey(name) ? Optional.empty() : certifier.known(subject);
         if (known.isEmpty()) {

@@ -20,6 +20,7 @@ final class CheckedRows {
     private final Snapshot snapshot;
     private final Segments segments;
     private final Screen screen;
+    private final Passes passes;
     private final Rules rules;
     private final Certificates certificates;
     private final PolicyChecks checks;
@@ -32,14 +33,15 @@ final class CheckedRows {
             Snapshot snapshot,
             Segments segments,
             Screen screen,
-            Rules rules,
+            Passes passes,
             Certificates certificates,
             PolicyChecks checks,
             Workspace workspace) {
         this.snapshot = snapshot;
         this.segments = segments;
         this.screen = screen;
-        this.rules = rules;
+        this.passes = passes;
+        this.rules = passes.request().rules();
         this.certificates = certificates;
         this.checks = checks;
         this.workspace = workspace;
@@ -88,7 +90,7 @@ final class CheckedRows {
     }
 
     PartCounts countsOf(Table table) {
-        return counts.computeIfAbsent(table, _ -> new PartCounts(findingsOn(table), segments));
+        return counts.computeIfAbsent(table, _ -> new PartCounts(findingsOn(table), segments, passes));
     }
 
     boolean has(Rarity rarity) {

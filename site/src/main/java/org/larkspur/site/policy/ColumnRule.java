@@ -99,7 +99,7 @@ final class ColumnRule {
 
     boolean isAmount(StoredColumn column) {
         Table table = column.tableIn(snapshot);
-        return amounts.computeIfAbsent(column, _ -> counts.apply(table).isAmount(table, column.index()));
+        return amounts.computeIfAbsent(column, _ -> counts.apply(table).isAmount(column, snapshot));
     }
 
     /** The numbers that an amount must not nearly repeat in any part. Of two such columns, the earlier may be summed. */

@@ -10,19 +10,21 @@ import org.larkspur.algebra.Lineage;
  * few blocks. So unless the counts are known, the check first compares row by row, until that has cost as much as they would.
  */
 final class PairLookup {
-    /** One pass of the counts takes about as long as comparing so many pairs in every row. */
-    private static final int PAIRS_OF_A_PASS = 64;
+    /** One pass of the counts takes about as long as one thread needs to compare so many pairs in every row. */
+    private static final int PAIRS_OF_A_PASS = 16;
 
     private static final Findings.Kind<PairCounts> COUNTS = new Findings.Kind<>("pair counts", PairCounts::bytes);
 
     private final Findings findings;
+    private final Passes passes;
     private final Division division;
     private final Supplier<List<StoredColumn>> columns;
     private final Findings.Question<PairCounts> question;
     private Optional<PairCounts> counts = Optional.empty();
     private long compared;
 
-    PairLookup(Findings findings, Division division, Segments segments) {
+    PairLookup(Findings findings, Division division, Segments segments, Passes passes) {
+        this.passes = passes;
         this.findings = findings;
         this.division = division;
         this.columns = () -> segments.columnsBeside(division.table().holding().dataset());
@@ -49,8 +51,7 @@ final class PairLookup {
 
     PairCounts counted() {
         if (counts.isEmpty()) {
-            counts = Optional.of(
-                    findings.read(question, () -> new PairCounts(columns.get(), division, findings.workspace())));
+            counts = Optional.of(findings.read(question, () -> new PairCounts(columns.get(), division, passes)));
             findings.workspace().take(counts.get().bytes());
         }
         return counts.get();

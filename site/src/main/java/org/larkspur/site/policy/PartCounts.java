@@ -1,5 +1,8 @@
 package org.larkspur.site.policy;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,14 +15,18 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PartRules;
+import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.policy.Findings.Kind;
 import org.larkspur.site.policy.Findings.Question;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
+import org.larkspur.site.survey.Grid;
+import org.larkspur.site.survey.GroupSurvey;
 
 /** Finds, for one check, which sets are thin in one table of one version. It reads only what no earlier check has found. */
 final class PartCounts {
@@ -36,7 +43,7 @@ final class PartCounts {
     private static final Kind<Census> CENSUS = Kind.small("census");
     private static final Kind<Optional<Thin>> THIN = Kind.small("thin");
     private static final Kind<Long> END = Kind.small("end");
-    private static final Kind<Boolean> IS_AMOUNT = Kind.small("amount");
+    private static final Kind<BitSet> CODES = new Kind<>("codes", columns -> columns.size() / Byte.SIZE);
     private static final Kind<ColumnOrder> ORDER = new Kind<>("order", ColumnOrder::bytes);
     private static final Kind<Set<StoredColumn>> NEAR_COPIES =
             new Kind<>("near copies", columns -> (long) BYTES_OF_A_COLUMN * columns.size());
@@ -47,11 +54,13 @@ final class PartCounts {
 
     private final Findings findings;
     private final Workspace workspace;
+    private final Passes passes;
     private final Segments segments;
     private final Lineage declared;
     private final Map<Division, PairLookup> pairs = new HashMap<>();
 
-    PartCounts(Findings findings, Segments segments) {
+    PartCounts(Findings findings, Segments segments, Passes passes) {
+        this.passes = passes;
         this.findings = findings;
         this.workspace = findings.workspace();
         this.segments = segments;
@@ -155,7 +164,7 @@ final class PartCounts {
     }
 
     private PairLookup pairsOf(Division division) {
-        return pairs.computeIfAbsent(division.plain(), plain -> new PairLookup(findings, plain, segments));
+        return pairs.computeIfAbsent(division.plain(), plain -> new PairLookup(findings, plain, segments, passes));
     }
 
     /** Without the batches that came after the cohort's last row. */
@@ -214,23 +223,47 @@ final class PartCounts {
         });
     }
 
-    boolean isAmount(Table table, int column) {
-        return findings.read(IS_AMOUNT.about(column, 0), () -> {
-            Set<Double> values = new HashSet<>();
-            if (!Segments.hasLevels(table.holding().schema().columns().get(column))
-                    && !table.statistics(column).isFlag(table.rows())) {
-                ColumnReader.readWhile(table, List.of(column), workspace, cells -> {
-                    DoubleStream.of(cells.get(column)).forEach(values::add);
-                    return areCodes(values);
-                });
-            }
-            return !areCodes(values);
-        });
+    boolean isAmount(StoredColumn column, Snapshot snapshot) {
+        return !column.hasLevelsIn(snapshot)
+                && !(mayBeCode(column, snapshot)
+                        && findings.read(CODES.about(0, 0), () -> codesIn(column.tableIn(snapshot), snapshot))
+                                .get(column.index()));
     }
 
-    private static boolean areCodes(Set<Double> values) {
-        return values.size() <= MOST_CODES
-                && values.stream()
-                        .allMatch(value -> value.isNaN() || (value % 1 == 0 && Math.abs(value) <= LARGEST_CODE));
+    private static boolean mayBeCode(StoredColumn column, Snapshot snapshot) {
+        ColumnStatistics cells = column.tableIn(snapshot).statistics(column.index());
+        return !column.hasLevelsIn(snapshot)
+                && (cells.nonFinite() == column.tableIn(snapshot).rows()
+                        || (cells.size() <= LARGEST_CODE && cells.min() % 1 == 0 && cells.max() % 1 == 0));
+    }
+
+    /** One pass settles all the table's columns. */
+    private BitSet codesIn(Table table, Snapshot snapshot) {
+        List<StoredColumn> columns = StoredColumn.allOf(table.holding())
+                .filter(column -> mayBeCode(column, snapshot))
+                .toList();
+        Grid grid = Grid.ofWholeNumbers(LARGEST_CODE);
+        Cohort all = Cohort.allOf(table.holding().dataset());
+        GroupSurvey survey = passes.take(
+                all,
+                new GroupSurvey.Plan(
+                        all,
+                        StoredColumn.sideBySide(columns),
+                        new ArrayList<>(Collections.nCopies(columns.size(), grid)),
+                        List.of(),
+                        Division.wholeOf(snapshot, table).strata())::consumer);
+        BitSet codes = new BitSet();
+        for (int at = 0; at < columns.size(); at++) {
+            Distribution rows =
+                    Layer.Counts.of(survey.histogramOf(at), _ -> true).rows();
+            int[] held = IntStream.range(0, grid.cells())
+                    .filter(cell -> rows.in(cell, cell + 1) > 0)
+                    .toArray();
+            codes.set(
+                    columns.get(at).index(),
+                    held.length <= MOST_CODES
+                            && IntStream.of(held).allMatch(cell -> cell == grid.gapsCell() || grid.isOneValue(cell)));
+        }
+        return codes;
     }
 }

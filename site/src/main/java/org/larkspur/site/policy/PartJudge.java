@@ -167,9 +167,7 @@ final class PartJudge {
 
     /** It reads no row. No difference of two extremes gives a sum, so their edges do not matter. */
     private void needsCertifiedGroups(Sum sum) {
-        if (site.screen().splits().isEmpty()
-                || sum.isLeftToTheGate()
-                || sum.fragment instanceof Fragment.Extremes) {
+        if (site.screen().splits().isEmpty() || sum.isLeftToTheGate() || sum.fragment instanceof Fragment.Extremes) {
             return;
         }
         Map<RowExpr, List<Split>> byVariable =
@@ -247,9 +245,7 @@ final class PartJudge {
             tests.put(sum, testsOf(sum));
             workspace.take(BYTES_OF_A_QUESTION * (1L + tests.get(sum).size()));
             // What is chance in each small part may be none in all of them together.
-            Stream.concat(
-                            sum.divisions.stream(),
-                            Stream.of(sum.rows.own()).filter(_ -> sum.isForJob))
+            Stream.concat(sum.divisions.stream(), Stream.of(sum.rows.own()).filter(_ -> sum.isForJob))
                     .map(Division::plain)
                     .distinct()
                     .forEach(division -> byDivision
@@ -266,9 +262,7 @@ final class PartJudge {
                     site.divisions().partsHeldIn(division));
             Function<Sum, Stream<RowExpr>> ofCurves = sum ->
                     // The library looks for a curve's zeros beside other columns, and sums nothing by them.
-                    tests.get(sum).stream()
-                            .filter(test -> !GateProbe.is(sum.fragment)
-                                    && grouping.isOfCurve(test));
+                    tests.get(sum).stream().filter(test -> !GateProbe.is(sum.fragment) && grouping.isOfCurve(test));
             Map<RowExpr, Thin> near = known.coincidingAmong(
                     sums.stream().flatMap(sum -> tests.get(sum).stream()).collect(Collectors.toSet()),
                     division,

@@ -97,7 +97,10 @@ public final class PartRule {
             rulings[i] = Ruling.WHOLE;
             if (isJudged && plain.get(i).isEmpty()) {
                 rulings[i] = new Ruling.Decided(new Verdict.Forgotten());
-            } else if (isApproved && plain.get(i).filter(own -> Bound.countedBy(own).isEmpty() && Scales.leaveTheRange(own)).isPresent()) {
+            } else if (isApproved
+                    && plain.get(i)
+                            .filter(own -> Bound.countedBy(own).isEmpty() && Scales.leaveTheRange(own))
+                            .isPresent()) {
                 rulings[i] = Ruling.refusing(Refusal.EXTREME_SCALE);
             } else if (faults.get(i).isPresent()) {
                 rulings[i] = new Ruling.Decided(faults.get(i).orElseThrow());
@@ -114,10 +117,12 @@ public final class PartRule {
                                 || !(rows.version().equals(step.snapshot.version())
                                         || rows.isLinked(
                                                 entry.getValue().cohort().base())));
-                Admissions known = new Admissions(checks, rows, segments, isApproved ? "" : step.script.name(), rulesOf(step, rows));
-                own.entrySet().removeIf(entry -> known.of(entry.getValue())
-                        .map(ruling -> rulings[entry.getKey()] = rulings[entry.getKey()].and(ruling))
-                        .isPresent());
+                Admissions known = new Admissions(
+                        checks, rows, segments, isApproved ? "" : step.script.name(), rulesOf(step, rows));
+                own.entrySet()
+                        .removeIf(entry -> known.of(entry.getValue())
+                                .map(ruling -> rulings[entry.getKey()] = rulings[entry.getKey()].and(ruling))
+                                .isPresent());
                 if (own.isEmpty()) {
                     return CompletableFuture.completedFuture(null);
                 }
@@ -139,7 +144,8 @@ public final class PartRule {
             Snapshot rows,
             Map<Lineage, CompletableFuture<CertifiedGroups>> surveyed) {
         record Round(Map<Integer, Ruling> rulings, Collection<Subject> missing) {}
-        Rules rules = rulesOf(step, rows);
+        Passes passes = new Passes(
+                evaluator.passes(), evaluator.request(step.attempt, step.analyst, rows, rulesOf(step, rows)));
         Map<Integer, Ruling> tooLarge = new HashMap<>();
         fragments.keySet().forEach(i -> tooLarge.put(i, Ruling.refusing(Refusal.TOO_LARGE)));
         Segments segments = step.approvals.segmentsOf(step.snapshot.holdings());
@@ -147,7 +153,7 @@ public final class PartRule {
                         workspace -> {
                             Certificates certificates = new Certificates(certifier, surveyed);
                             CheckedRows site =
-                                    new CheckedRows(rows, segments, screen, rules, certificates, checks, workspace);
+                                    new CheckedRows(rows, segments, screen, passes, certificates, checks, workspace);
                             return new Round(rulingsOn(fragments, step, site), certificates.missing());
                         },
                         new Round(tooLarge, List.of()))
@@ -156,8 +162,7 @@ public final class PartRule {
                         return CompletableFuture.completedFuture(round.rulings);
                     }
                     Map<Lineage, CompletableFuture<CertifiedGroups>> all = new HashMap<>(surveyed);
-                    all.putAll(certifier.certify(
-                            round.missing, evaluator.request(step.attempt, step.analyst, rows, rules)));
+                    all.putAll(certifier.certify(round.missing, passes.request()));
                     return CompletableFuture.allOf(all.values().toArray(CompletableFuture[]::new))
                             .exceptionally(_ -> null)
                             .thenCompose(_ -> rulingsOn(fragments, step, screen, rows, all));
@@ -195,8 +200,8 @@ public final class PartRule {
                 rulings.put(i, Ruling.refusing(denial.refusal));
             }
         });
-        Iterator<Ruling> found = SumRulings.on(List.copyOf(sums.values()), judge)
-                .iterator();
+        Iterator<Ruling> found =
+                SumRulings.on(List.copyOf(sums.values()), judge).iterator();
         sums.keySet().forEach(i -> rulings.put(i, found.next()));
         return rulings;
     }

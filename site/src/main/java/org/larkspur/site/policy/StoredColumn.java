@@ -26,6 +26,10 @@ record StoredColumn(RowOp.Source source, int index) implements Comparable<Stored
         return IntStream.range(0, source.cols()).mapToObj(index -> new StoredColumn(source, index));
     }
 
+    static RowExpr sideBySide(List<StoredColumn> columns) {
+        return RowExpr.concat(columns.stream().map(StoredColumn::recipe).toList());
+    }
+
     /** Of a linked dataset. */
     static StoredColumn foundIn(Holding linked) {
         int cols = linked.schema().size();

@@ -5,11 +5,9 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
@@ -28,8 +26,7 @@ final class SumRulings {
             List<Fragment> asked = open.stream()
                     .map(i -> without((Ruling.Admitted) rulings.get(i), sums.get(i)))
                     .toList();
-            Iterator<List<Objection>> found =
-                    judge.objectionsTo(asked, PartJudge.Purpose.RELEASE).iterator();
+            Iterator<List<Objection>> found = objectionsTo(asked, judge).iterator();
             open.removeIf(i -> {
                 List<Objection> objections = found.next();
                 if (!objections.isEmpty()) {
@@ -39,6 +36,14 @@ final class SumRulings {
             });
         }
         return rulings;
+    }
+
+    private static List<List<Objection>> objectionsTo(List<Fragment> sums, PartJudge judge) {
+        try {
+            return judge.objectionsTo(sums, PartJudge.Purpose.RELEASE);
+        } catch (Denial denial) {
+            return Collections.nCopies(sums.size(), List.of(Objection.of(denial.refusal)));
+        }
     }
 
     private static Ruling after(List<Objection> objections, Ruling.Admitted before, Fragment sum) {
@@ -76,5 +81,4 @@ final class SumRulings {
                         .filter(col -> !withheld.get(col))
                         .toArray());
     }
-
 }

@@ -1,6 +1,5 @@
 package org.larkspur.site.policy;
 
-import org.larkspur.algebra.UnaryOp;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +13,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.GateProbe;
 import org.larkspur.algebra.rows.RowExpr;
@@ -75,7 +75,7 @@ final class SummedSets {
         if (GateProbe.is(fragment)) {
             // It sends no count, and so tells nothing of the rows that it leaves out.
             common.addAll(left);
- productOf(common, 0).forEach(product -> action.accept(SummedSet.where(product)));
+            productOf(common, 0).forEach(product -> action.accept(SummedSet.where(product)));
             return;
         }
         List<RecipeColumn> others = new ArrayList<>();
@@ -287,14 +287,17 @@ final class SummedSets {
         } else if (column.is(BinaryOp.MULTIPLY) || (chooses && varying.size() < 3)) {
             return withoutOwnGaps(productOf(inputs, depth));
         } else if (adds && (varying.size() == 1 || !hasScore(column))) {
-            List<Set<RowExpr>> terms = varying.stream().flatMap(List::stream).distinct().toList();
+            List<Set<RowExpr>> terms =
+                    varying.stream().flatMap(List::stream).distinct().toList();
             return terms.size() > MOST_TERMS ? OPAQUE : withoutOwnGaps(terms);
         }
         List<Set<RowExpr>> first = varying.getFirst();
         boolean followsFirst = chooses
                 || column.is(BinaryOp.DIVIDE)
                 || varying.size() == 1
-                || (first.size() == 1 && first.getFirst().size() == 1 && varying.stream().allMatch(first::equals));
+                || (first.size() == 1
+                        && first.getFirst().size() == 1
+                        && varying.stream().allMatch(first::equals));
         boolean isLinear = column.is(BinaryOp.DIVIDE) || op.equals(new RowOp.Unary(UnaryOp.NEGATE));
         return followsFirst && (first.size() == 1 || isLinear) ? first : OPAQUE;
     }
@@ -305,7 +308,8 @@ final class SummedSets {
         return all.size() < 2
                 ? terms
                 : terms.stream()
-                        .filter(term -> term.size() != 1 || !isGapsOfAny(term.iterator().next(), all))
+                        .filter(term ->
+                                term.size() != 1 || !isGapsOfAny(term.iterator().next(), all))
                         .map(term -> term.stream()
                                 .filter(factor -> !isGapsOfAny(factor, term))
                                 .collect(Collectors.toSet()))
@@ -316,7 +320,8 @@ final class SummedSets {
     /** Whether it asks nothing but whether one of these stored columns is missing. */
     private static boolean isGapsOfAny(RowExpr factor, Set<RowExpr> factors) {
         RecipeColumn test = RecipeColumn.of(factor, 0);
-        if (RecipeColumn.beneath(List.of(test), RecipeColumn::testsGaps).stream().anyMatch(SummedSets::isStored)) {
+        if (RecipeColumn.beneath(List.of(test), RecipeColumn::testsGaps).stream()
+                .anyMatch(SummedSets::isStored)) {
             return false;
         }
         Set<StoredColumn> tested = test.storedBeneath();
@@ -325,8 +330,10 @@ final class SummedSets {
 
     /** A label less its prediction is no sum of two terms, or no level could be fitted that has a few defaults. */
     private boolean hasScore(RecipeColumn column) {
-        return scores.computeIfAbsent(column.step(), step -> RowExpr.inputsFirst(List.of(step)).stream()
-                .anyMatch(own -> own.op() instanceof RowOp.Product || own.op() instanceof RowOp.Recall));
+        return scores.computeIfAbsent(
+                column.step(),
+                step -> RowExpr.inputsFirst(List.of(step)).stream()
+                        .anyMatch(own -> own.op() instanceof RowOp.Product || own.op() instanceof RowOp.Recall));
     }
 
     /** An analyst can add the predictions back. If one loan of a level has a loss, a fit's gradient then gives that loss. */

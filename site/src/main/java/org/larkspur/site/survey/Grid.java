@@ -31,6 +31,15 @@ public record Grid(double[] bounds, double[] edges) {
         return new Grid(IntStream.rangeClosed(first - 1, last).asDoubleStream().toArray(), new double[0]);
     }
 
+    /** A cell for each up to this size, and others for what lies between. */
+    public static Grid ofWholeNumbers(int largest) {
+        double[] bounds = IntStream.rangeClosed(-largest, largest)
+                .asDoubleStream()
+                .flatMap(value -> DoubleStream.of(Math.nextDown(value), value))
+                .toArray();
+        return new Grid(bounds, new double[0]);
+    }
+
     /**
      * @param sample in order, without missing cells
      * @param least so many of its values stand for the fewest rows of a group

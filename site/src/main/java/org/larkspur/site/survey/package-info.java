@@ -1,5 +1,6 @@
 /**
- * Counts how a column's values are spread, in two ordinary passes: {@link org.larkspur.site.survey.ValueSample} chooses the cells,
- * and {@link org.larkspur.site.survey.GroupSurvey} counts the rows in them. The policy certifies groups from those counts.
+ * Scan consumers that count what the policy certifies. {@link org.larkspur.site.survey.ValueSample} chooses the cells of a column,
+ * {@link org.larkspur.site.survey.GroupSurvey} counts the rows in them, and {@link org.larkspur.site.survey.PairSurvey} those that two
+ * columns share.
  */
 package org.larkspur.site.survey;

@@ -52,7 +52,7 @@ class PairCountsTest {
     void eachCountIsThatOfTheRowsThemselves() throws IOException {
         open(new Random(1));
         long end = 5500;
-        PairCounts counts = new PairCounts(columns, divisionOf(true, Set.of()).endingAt(end), workspace);
+        PairCounts counts = new PairCounts(columns, divisionOf(true, Set.of()).endingAt(end), site.passes());
         List<ColumnSet> sets = columns.stream()
                 .flatMap(column -> Stream.of(ColumnSet.gapsOf(column), ColumnSet.nonZeroOf(column)))
                 .toList();
@@ -76,7 +76,7 @@ class PairCountsTest {
         open(new Random(seed));
         Division division = divisionOf(seed % 2 == 0, seed % 3 == 0 ? Set.of(2500L, 5200L) : Set.of());
         // Counts of all the rows together are what a site with too many parts has.
-        PairCounts counts = new PairCounts(columns, divisionOf(seed % 4 == 0, Set.of()), workspace);
+        PairCounts counts = new PairCounts(columns, divisionOf(seed % 4 == 0, Set.of()), site.passes());
         int[] reads = new int[2];
 
         site.onRead = _ -> reads[0]++;

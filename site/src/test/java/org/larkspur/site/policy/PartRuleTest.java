@@ -546,7 +546,9 @@ class PartRuleTest {
         for (RowExpr spelling : List.of(
                 withZeros,
                 withZeros.zip(BinaryOp.ADD, gaps.zip(BinaryOp.MULTIPLY, mean)),
-                mean.zip(BinaryOp.ADD, withZeros.zip(BinaryOp.SUBTRACT, gaps.map(UnaryOp.NOT).zip(BinaryOp.MULTIPLY, mean))),
+                mean.zip(
+                        BinaryOp.ADD,
+                        withZeros.zip(BinaryOp.SUBTRACT, gaps.map(UnaryOp.NOT).zip(BinaryOp.MULTIPLY, mean))),
                 gaps.choose(mean, other.zip(BinaryOp.MIN, RowExpr.constant(8000))),
                 gaps.map(UnaryOp.NOT).choose(other, mean),
                 withZeros.zip(BinaryOp.ADD, site.column("income")))) {

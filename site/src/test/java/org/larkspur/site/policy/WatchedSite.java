@@ -20,6 +20,7 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Rules;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.executor.Evaluator;
@@ -63,6 +64,12 @@ final class WatchedSite implements AutoCloseable {
         memory = idle.workMemory();
         rule = new PartRule(
                 idle, new PolicyChecks(memory), new CertificateFiles(root.resolve("certified"), snapshot::version));
+    }
+
+    Passes passes() {
+        return new Passes(
+                idle.passes(),
+                idle.request(new AttemptId(new JobId("job"), 1), new AnalystId("ann"), snapshot, new Rules(THRESHOLD)));
     }
 
     List<Verdict> atTheGate(Fragment fragment) {
