@@ -23,6 +23,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.Cohort;
@@ -72,12 +73,51 @@ class PartRuleTest {
                             BinaryOp.SUBTRACT,
                             site.test("debt", BinaryOp.LESS, edge).times(Matrix.scalar(300)));
             Cohort cohort = new Cohort(LOANS, List.of(isLong()));
-            for (RowExpr spelling : List.of(error, error.kept(), error.recalled())) {
+            for (RowExpr spelling : List.of(error, error.kept())) {
                 assertThat(site.ask(new Fragment.Cross(cohort, spelling, spelling), error.lineage())
                                         .answer()
                                 == Refusal.FEW_ROWS_IN_SEGMENT)
                         .isEqualTo(edge == 10);
             }
+        }
+    }
+
+    @Test
+    void aBinThatIsRecalledIsJudgedByItsRecipe() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+        Cohort cohort = new Cohort(LOANS, List.of(isLong()));
+        RowExpr level = site.test("debt", BinaryOp.LESS, 25);
+        assertCleared(site.ask(new Fragment.Sums(cohort, level.kept()), level.lineage()));
+
+        assertCleared(site.ask(new Fragment.Cross(cohort, level.recalled(), site.column("income")), level.lineage()));
+        assertRefused(
+                site.ask(new Fragment.Cross(cohort, level.recalled(), site.test("other", BinaryOp.LESS, 2500))),
+                Refusal.FEW_ROWS_IN_SEGMENT);
+    }
+
+    @Test
+    void aRefusedSumTakesNoPass() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+
+        assertRefused(site.sum(incomeWithDebtUnder(10), isLong()), Refusal.FEW_ROWS_IN_SEGMENT);
+        assertThat(site.scanned).isEmpty();
+    }
+
+    @Test
+    void aTableThatJobsShareLosesOnlyTheColumnsThatFail() throws IOException {
+        add(0, 3000);
+        open(50, "");
+        add(3000, 3300);
+        site.publish(book);
+        RowExpr loans = RowExpr.source(LOANS, 4);
+
+        Verdict table = site.ask(new Fragment.Moments(Cohort.allOf(LOANS), loans, loans, RowExpr.ONE));
+
+        Matrix cells = ((MomentTable) table.answer()).cells();
+        for (int cell = 0; cell < 25; cell++) {
+            assertThat(Double.isNaN(cells.values()[cell])).isEqualTo(cell / 5 == SHORT || cell % 5 == SHORT);
         }
     }
 
@@ -492,20 +532,28 @@ class PartRuleTest {
     }
 
     @Test
-    @KnownIssue(value = "X16: a column that is filled by adding to it is not looked through", symptom = "the sum left")
-    void anAmountThatIsFilledByAdditionHidesNoExceptionOutsideACohort() throws IOException {
+    void noSpellingOfAFillOrASumHidesAnExceptionOutsideACohort() throws IOException {
         add(0, 3000);
         book.forEach((key, row) -> row[OTHER] =
                 row[DEBT] >= 20 && key % 7 == 0 ? Double.NaN : row[DEBT] >= 20 || key == 1 ? row[OTHER] : 0);
         open(50, "");
-        RowExpr gaps = site.column("other").map(UnaryOp.IS_NAN);
-        RowExpr withZeros = gaps.choose(RowExpr.constant(0), site.column("other"));
-        RowExpr withMeans = withZeros.zip(BinaryOp.ADD, gaps.zip(BinaryOp.MULTIPLY, RowExpr.constant(4000)));
+        RowExpr other = site.column("other");
+        RowExpr gaps = other.map(UnaryOp.IS_NAN);
+        RowExpr mean = RowExpr.constant(4000);
+        RowExpr withZeros = gaps.choose(RowExpr.constant(0), other);
         RowExpr cohort = site.test("debt", BinaryOp.GREATER_OR_EQUAL, 20);
 
-        assertRefused(site.sum(withZeros, cohort), Refusal.NEARLY_CONSTANT);
-        assertCleared(site.sum(withMeans));
-        assertStays(site.sum(withMeans, cohort));
+        for (RowExpr spelling : List.of(
+                withZeros,
+                withZeros.zip(BinaryOp.ADD, gaps.zip(BinaryOp.MULTIPLY, mean)),
+                mean.zip(BinaryOp.ADD, withZeros.zip(BinaryOp.SUBTRACT, gaps.map(UnaryOp.NOT).zip(BinaryOp.MULTIPLY, mean))),
+                gaps.choose(mean, other.zip(BinaryOp.MIN, RowExpr.constant(8000))),
+                gaps.map(UnaryOp.NOT).choose(other, mean),
+                withZeros.zip(BinaryOp.ADD, site.column("income")))) {
+            assertCleared(site.sum(spelling));
+            assertCleared(site.sum(spelling, site.test("debt", BinaryOp.GREATER_OR_EQUAL, 50)));
+            assertRefused(site.sum(spelling, cohort), Refusal.NEARLY_CONSTANT);
+        }
     }
 
     private static void assertStays(Verdict verdict) {
