@@ -139,16 +139,22 @@ def test_a_few_rows_beside_a_common_value_do_not_stop_an_index(client, column):
 
 
 def test_an_index_has_the_edges_that_were_given(client):
-    table = stability(client, "score", [-100, -7.5, 300, 650, 700, 1000])
-    assert list(table.upper) == [-7.5, 300, 650, 700, np.inf]
+    table = stability(client, "score", [-100, -7.5, -3, 650, 700, 1000])
+    assert list(table.upper) == [-7.5, -3, 650, 700, np.inf]
 
 
-@pytest.mark.parametrize("bins, said", [([2000, 3141.59], "at 3141.59"), (200, "of a cohort")])
-def test_bins_that_an_index_cannot_have_are_refused_with_edges_that_pass(client, bins, said):
+def test_an_edge_within_a_narrow_bin_moves_to_its_end_with_a_warning(client):
+    with pytest.warns(UserWarning, match="edges were moved .*: 3141.59 to"):
+        edges = stability(client, "debt", [2000, 3141.59]).upper[:-1]
+    assert edges.iloc[0] == 2000 and np.mean(LOANS.debt <= edges.iloc[1]) == pytest.approx(np.mean(LOANS.debt <= 3141.59), abs=0.03)
+
+
+@pytest.mark.parametrize("column, bins, said", [("used", [0.5, 0.985], "at 0.985"), ("debt", 200, "of a cohort")])
+def test_bins_that_an_index_cannot_have_are_refused_with_edges_that_pass(client, column, bins, said):
     with pytest.raises(errors.TooFewRows, match=said) as refusal:
-        stability(client, "debt", bins)
+        stability(client, column, bins)
     offered = ast.literal_eval(re.search(r"bins=(\[.*\])", refusal.value.hint)[1])
-    assert list(stability(client, "debt", offered).upper[:-1]) == offered
+    assert list(stability(client, column, offered).upper[:-1]) == offered
 
 
 def test_a_column_that_is_mostly_at_its_cap_has_a_median(client):

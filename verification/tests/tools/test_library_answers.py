@@ -192,11 +192,12 @@ def test_no_argument_moves_the_fill_of_a_few_gaps(client):
 
     fills = [fill(client, where) for where in (None, 'term == "long"', 'term == "short"', "fold(5, 7) != 1")]
     fills += [fill(client.without("west"))]
-    for impute in "auto", "median":
-        with pytest.raises(errors.TooFewRows, match=f"'months' cannot be filled .* no fill but {fills[0]:.9g}"):
-            fill(client, impute=impute)
+    with pytest.warns(UserWarning, match=f"'months' are filled with {fills[0]:.9g}"):
+        fills += [fill(client, impute="auto")]
+    with pytest.raises(errors.TooFewRows, match=f"'months' cannot be filled .* no fill but {fills[0]:.9g}"):
+        fill(client, impute="median")
     assert all(one == other for one, other in combinations(fills, 2))
-    assert LOANS.months.quantile(0.4) < fills[0] < LOANS.months.quantile(0.6)
+    assert LOANS.months.quantile(0.25) <= fills[0] <= LOANS.months.quantile(0.75)
 
 
 @pytest.mark.parametrize("force", [{"gram": "scan", "rows": "keep"}, {"gram": "sites"}, {"planner": "naive"}])

@@ -34,7 +34,6 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.cli.policy.Lender.Loan;
 import org.larkspur.language.Progress;
 import org.larkspur.site.policy.JobScript;
-import org.larkspur.testing.KnownIssue;
 
 class LibraryBinsTest {
     private static final RowExpr LOANS = RowExpr.source(new DatasetName("loans"), 5);
@@ -155,13 +154,22 @@ class LibraryBinsTest {
     }
 
     @Test
-    @KnownIssue(value = "S12: the choice of lenders moves the fill of a few gaps", symptom = "the fill of south's gap")
     void noChoiceOfLendersMovesTheFixedFill() throws IOException {
+        lacksDebt = row -> row == 1;
+        open("north", 1200);
+        Lender south = open("south", 1000);
+
+        assertThat(fill(Map.of(), List.of(south))).isEqualTo(fill(Map.of(), lenders));
+    }
+
+    @Test
+    void lendersThatHaveCertifiedOtherFillsGetNoneOfAnothers() throws IOException {
         lacksDebt = row -> row == 1;
         open("north", 3000);
         Lender south = open("south", 1000);
 
-        assertThat(fill(Map.of(), List.of(south))).as("the fill of south's gap").isEqualTo(fill(Map.of(), lenders));
+        assertThat(fill(Map.of(), List.of(south))).isEqualTo(500);
+        assertThatThrownBy(() -> fill(Map.of(), lenders)).hasMessageContaining("no common fill");
     }
 
     /** The safest level has too few defaults to be counted, and is as small as the riskiest. */
