@@ -48,7 +48,8 @@ class BoundaryTest {
             assertThat(releasable.getDeclaredMethods())
                     .noneMatch(method -> Modifier.isStatic(method.getModifiers()) && !method.isSynthetic());
         }
-        assertThat(callers(Cleared.class, "<init>")).containsExactly("AuditedTable", "OutcomeRules", "ReleaseGate", "SampleAudit");
+        assertThat(callers(Cleared.class, "<init>"))
+                .containsExactly("AuditedTable", "OutcomeRules", "ReleaseGate", "SampleAudit");
         assertThat(callers(AdditiveShare.class, "<init>")).containsExactly("JoinedGate", "JointGate");
         noClasses()
                 .should()

@@ -44,9 +44,12 @@ final class CommonGroups {
                 .distinct()
                 .toArray();
         return new ColumnGroups(
-                common.renumbered(areLevels
-                        ? apart
-                        : common.asIntervals(apart).stream().map(piece -> withMode(piece, sites)).toList()),
+                common.renumbered(
+                        areLevels
+                                ? apart
+                                : common.asIntervals(apart).stream()
+                                        .map(piece -> withMode(piece, sites))
+                                        .toList()),
                 sites.stream()
                         .map(ColumnGroups::gaps)
                         .max(Comparator.naturalOrder())
@@ -99,7 +102,10 @@ final class CommonGroups {
                 .filter(own -> !own.isEmpty())
                 .reduce((some, more) -> some.stream().filter(more::contains).collect(Collectors.toSet()))
                 .orElse(Set.of());
-        double[] known = modes.stream().mapToDouble(mode -> mode).filter(mode -> !Double.isNaN(mode)).toArray();
+        double[] known = modes.stream()
+                .mapToDouble(mode -> mode)
+                .filter(mode -> !Double.isNaN(mode))
+                .toArray();
         return new Piece(joined.group(), joined.low(), joined.high(), known.length == 1 ? known[0] : Double.NaN);
     }
 

@@ -30,14 +30,13 @@ final class CheckedRows {
     private final Map<Table, PartCounts> counts = new HashMap<>();
 
     CheckedRows(
-            Snapshot snapshot,
             Segments segments,
             Screen screen,
             Passes passes,
             Certificates certificates,
             PolicyChecks checks,
             Workspace workspace) {
-        this.snapshot = snapshot;
+        this.snapshot = passes.request().snapshot();
         this.segments = segments;
         this.screen = screen;
         this.passes = passes;

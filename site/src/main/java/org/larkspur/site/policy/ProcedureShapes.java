@@ -116,7 +116,9 @@ final class ProcedureShapes implements Screen {
                 && filters.stream().allMatch(Reading::admitted)
                 && (premise
                         || (filters.stream().allMatch(filter -> filter.plain.op() instanceof RowOp.HeldBy)
-                                && fragment.operands().stream().allMatch(operand -> isTest(readings.get(operand).plain))
+                                && (fragment instanceof Fragment.Groups
+                                        || fragment.operands().stream()
+                                                .allMatch(operand -> isTest(readings.get(operand).plain)))
                                 && signature.comparisons())
                         || filters.stream()
                                 .flatMap(filter -> conjuncts(filter.plain))
@@ -127,7 +129,7 @@ final class ProcedureShapes implements Screen {
         return fits ? Optional.empty() : MISFIT;
     }
 
-    /** Tests may be counted in all of a site's rows, from which a fill is learned that no cohort moves. */
+    /** Tests may be counted, and groups listed, in all of a site's rows, which no cohort moves. */
     private static boolean isTest(RowExpr value) {
         return switch (value.op()) {
             case RowOp.Concat _, RowOp.Select _ ->

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
@@ -94,6 +95,19 @@ class PartRuleTest {
         assertRefused(
                 site.ask(new Fragment.Cross(cohort, level.recalled(), site.test("other", BinaryOp.LESS, 2500))),
                 Refusal.FEW_ROWS_IN_SEGMENT);
+    }
+
+    @Test
+    void aCountThatWasToConfirmABoundLeavesOnlyIfItDoes() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+        Cohort cohort = new Cohort(LOANS, List.of(isLong()));
+        Fragment missed = new Bound(site.column("debt"), 89).count(cohort);
+
+        assertCleared(site.ask(new Bound(site.column("debt"), 99).count(cohort)));
+        assertStays(site.ask(missed));
+        assertStays(site.ask(
+                missed.with(cohort, List.of(missed.operands().getFirst().kept()))));
     }
 
     @Test

@@ -1,0 +1,239 @@
+package org.larkspur.site.policy;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.bounds.Bound;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.groups.GroupList;
+import org.larkspur.gate.PartRules;
+import org.larkspur.gate.Rules;
+import org.larkspur.gate.Verdict;
+import org.larkspur.site.executor.Evaluator;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
+
+/**
+ * Takes one step through the {@link PartRule}. Each fragment meets these in turn, until one decides it:
+ *
+ * <ol>
+ *   <li>what its recipe alone shows;
+ *   <li>the {@link Admissions} of earlier steps;
+ *   <li>the rare values and pairs among the call's columns;
+ *   <li>the certified groups, which answer a list of them ({@link GroupLists}) and a count of {@link Outcomes};
+ *   <li>the {@link PartJudge};
+ *   <li>the scan and the gate.
+ * </ol>
+ */
+final class StepChecks {
+    /** The rulings mean nothing unless no groups are missing. */
+    private record Round(Map<Integer, Ruling> rulings, Collection<Subject> missing) {}
+
+    private final PartRule.Step step;
+    private final Evaluator evaluator;
+    private final PolicyChecks checks;
+    private final Certifier certifier;
+    private final boolean isGuarded;
+    private final Screen screen;
+    private final Segments segments;
+    private final Ruling[] rulings;
+    /** By their positions in the step, and without their kept values. */
+    private final SortedMap<Integer, Fragment> judged = new TreeMap<>();
+
+    StepChecks(PartRule.Step step, Evaluator evaluator, PolicyChecks checks, Certifier certifier) {
+        this.step = step;
+        this.evaluator = evaluator;
+        this.checks = checks;
+        this.certifier = certifier;
+        this.isGuarded = !step.approvals().admitEverything();
+        this.screen = step.script().under(step.approvals(), step.snapshot().holdings());
+        this.segments = step.approvals().segmentsOf(step.snapshot().holdings());
+        this.rulings = new Ruling[step.work().fragments().size()];
+    }
+
+    CompletableFuture<List<Verdict>> run(Function<Work, CompletableFuture<List<Verdict>>> scan) {
+        checkRecipes();
+        CompletableFuture<?> ruled = CompletableFuture.completedFuture(null);
+        for (Snapshot rows : isGuarded ? step.snapshot().withEachLender() : List.of(step.snapshot())) {
+            ruled = ruled.thenCompose(_ -> checkAgainst(rows));
+        }
+        return ruled.thenCompose(_ -> scan.apply(admitted())).thenApply(this::verdictsAfter);
+    }
+
+    private void checkRecipes() {
+        List<Optional<Fragment>> plain =
+                (isGuarded ? step.script().keptRecipes() : new KeptRecipes()).spelledOut(step.work());
+        List<Optional<Verdict>> faults =
+                evaluator.inspect(step.attempt(), step.analyst(), step.snapshot(), step.threshold(), step.work());
+        for (int i = 0; i < rulings.length; i++) {
+            Fragment asked = step.work().fragments().get(i);
+            boolean isJudged = isGuarded || asked instanceof Fragment.Groups;
+            rulings[i] = Ruling.WHOLE;
+            if (isJudged && plain.get(i).isEmpty()) {
+                rulings[i] = new Ruling.Decided(new Verdict.Forgotten());
+            } else if (isApprovedScript() && leavesTheRange(plain.get(i).orElseThrow())) {
+                rulings[i] = Ruling.refusing(Refusal.EXTREME_SCALE);
+            } else if (faults.get(i).isPresent()) {
+                rulings[i] = new Ruling.Decided(faults.get(i).orElseThrow());
+            } else if (isJudged && i >= step.probes() && !(asked instanceof Fragment.LogitFit)) {
+                judged.put(i, plain.get(i).orElseThrow());
+            }
+        }
+    }
+
+    private boolean isApprovedScript() {
+        return isGuarded && screen.conditions().isEmpty();
+    }
+
+    private static boolean leavesTheRange(Fragment fragment) {
+        return Bound.countedBy(fragment).isEmpty() && Scales.leaveTheRange(fragment);
+    }
+
+    /** @param rows the step's snapshot, or the same with one lender's ranges alone */
+    private CompletableFuture<?> checkAgainst(Snapshot rows) {
+        Admissions known = new Admissions(
+                checks, rows, segments, isApprovedScript() ? "" : step.script().name(), rulesOf(rows));
+        SortedMap<Integer, Fragment> open = new TreeMap<>();
+        judged.forEach((i, fragment) -> {
+            boolean concerns = rows.version().equals(step.snapshot().version())
+                    || rows.isLinked(fragment.cohort().base());
+            if (concerns && !(rulings[i] instanceof Ruling.Decided)) {
+                known.of(fragment).ifPresentOrElse(ruling -> add(i, ruling), () -> open.put(i, fragment));
+            }
+        });
+        if (open.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Passes passes =
+                new Passes(evaluator.passes(), evaluator.request(step.attempt(), step.analyst(), rows, rulesOf(rows)));
+        return rulingsOn(open, passes, Map.of())
+                .thenAccept(found -> found.forEach((i, ruling) -> {
+                    known.note(open.get(i), ruling);
+                    add(i, ruling);
+                }));
+    }
+
+    private void add(int position, Ruling ruling) {
+        rulings[position] = rulings[position].and(ruling);
+    }
+
+    /** If some groups are still to be certified, it waits for their survey and begins again. */
+    private CompletableFuture<Map<Integer, Ruling>> rulingsOn(
+            SortedMap<Integer, Fragment> open,
+            Passes passes,
+            Map<Lineage, CompletableFuture<CertifiedGroups>> surveyed) {
+        CompletableFuture<Round> checked = checks.run(
+                workspace -> {
+                    Certificates certificates = new Certificates(certifier, surveyed);
+                    CheckedRows site = new CheckedRows(segments, screen, passes, certificates, checks, workspace);
+                    return new Round(rulingsOn(open, site), certificates.missing());
+                },
+                new Round(refusingAll(open, Refusal.TOO_LARGE), List.of()));
+        return checked.thenCompose(round -> {
+            if (round.missing.isEmpty()) {
+                return CompletableFuture.completedFuture(round.rulings);
+            }
+            Map<Lineage, CompletableFuture<CertifiedGroups>> all = new HashMap<>(surveyed);
+            all.putAll(certifier.certify(round.missing, passes.request()));
+            return CompletableFuture.allOf(all.values().toArray(CompletableFuture[]::new))
+                    .exceptionally(_ -> null)
+                    .thenCompose(_ -> rulingsOn(open, passes, all));
+        });
+    }
+
+    private Map<Integer, Ruling> rulingsOn(SortedMap<Integer, Fragment> open, CheckedRows site) {
+        Optional<Rarity> rarity = screen.rarities().stream().filter(site::has).findFirst();
+        if (rarity.isPresent()) {
+            return refusingAll(open, rarity.get().refusal());
+        }
+        PartJudge judge = new PartJudge(site);
+        Outcomes outcomes = new Outcomes(site);
+        GroupLists lists = new GroupLists(site, judge, outcomes, isGuarded);
+        Map<Integer, Ruling> found = new HashMap<>();
+        SortedMap<Integer, Fragment> sums = new TreeMap<>();
+        open.forEach((i, fragment) -> {
+            try {
+                if (fragment instanceof Fragment.Groups asked) {
+                    lists.answer(asked).ifPresent(ruling -> found.put(i, ruling));
+                } else {
+                    Optional<Verdict> count = hasRangeCheck(i) ? Optional.empty() : outcomes.answer(fragment);
+                    count.ifPresentOrElse(
+                            own -> found.put(i, unlessRefused(own, fragment, judge)), () -> sums.put(i, fragment));
+                }
+            } catch (Denial denial) {
+                found.put(i, Ruling.refusing(denial.refusal));
+            }
+        });
+        Iterator<Ruling> ofSums =
+                SumRulings.on(List.copyOf(sums.values()), judge).iterator();
+        sums.keySet().forEach(i -> found.put(i, ofSums.next()));
+        return found;
+    }
+
+    private static Map<Integer, Ruling> refusingAll(Map<Integer, Fragment> open, Refusal refusal) {
+        return open.keySet().stream().collect(Collectors.toMap(i -> i, _ -> Ruling.refusing(refusal)));
+    }
+
+    private static Ruling unlessRefused(Verdict count, Fragment fragment, PartJudge judge) {
+        return judge.objectionsTo(List.of(fragment), PartJudge.Purpose.OUTCOME).getFirst().stream()
+                .findFirst()
+                .map(objection -> Ruling.refusing(objection.refusal()))
+                .orElse(new Ruling.Decided(count));
+    }
+
+    private boolean hasRangeCheck(int position) {
+        Fragment asked = step.work().fragments().get(position);
+        return step.work().checks().stream().anyMatch(check -> check.fragment().equals(asked));
+    }
+
+    private Work admitted() {
+        Work work = step.work();
+        List<Fragment> fragments = IntStream.range(0, rulings.length)
+                .filter(i -> rulings[i] instanceof Ruling.Admitted)
+                .mapToObj(work.fragments()::get)
+                .toList();
+        return new Work(fragments, work.retained(), work.checks());
+    }
+
+    private List<Verdict> verdictsAfter(List<Verdict> gated) {
+        Iterator<Verdict> next = gated.iterator();
+        List<Verdict> verdicts = new ArrayList<>();
+        IntStream.range(0, rulings.length).forEach(i -> verdicts.add(verdictOn(i, next)));
+        return verdicts;
+    }
+
+    private Verdict verdictOn(int position, Iterator<Verdict> gated) {
+        PartRules rules = new PartRules(rulesOf(step.snapshot()).threshold());
+        Fragment plain = judged.get(position);
+        return switch (rulings[position]) {
+            case Ruling.Decided(Verdict verdict) -> verdict;
+            case Ruling.Listed(var asked, GroupList list, OptionalLong smallest) -> rules.list(asked, list, smallest);
+            case Ruling.Admitted _
+            when plain != null && Bound.countedBy(plain).isPresent() -> {
+                Table table = step.snapshot().tables().get(plain.cohort().base());
+                yield rules.confirmation(gated.next(), table.rows());
+            }
+            case Ruling.Admitted(BitSet left, BitSet right) -> rules.without(left, right, gated.next());
+        };
+    }
+
+    private Rules rulesOf(Snapshot rows) {
+        return new Rules(step.threshold())
+                .forPeopleWith(rows.rowsPerPerson(step.work().bases()));
+    }
+}
