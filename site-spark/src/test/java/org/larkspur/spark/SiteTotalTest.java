@@ -33,10 +33,19 @@ import org.larkspur.algebra.fragment.PathPoints;
 import org.larkspur.algebra.fragment.PathTerms;
 import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Rules;
+import org.larkspur.site.executor.Evaluator;
+import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.WorkerGauges;
+import org.larkspur.site.store.RowHistory;
 import org.larkspur.site.store.Table;
+import org.larkspur.site.survey.Grid;
+import org.larkspur.site.survey.GroupSurvey;
+import org.larkspur.site.survey.PairSurvey;
+import org.larkspur.site.survey.ValueSample;
 
 /** The gate judges the site's total: whatever the shards, it says what it says without workers. Eight leave two empty. */
 @ParameterizedClass
@@ -64,6 +73,36 @@ class SiteTotalTest {
     void everyRowCountsOnce() {
         assertThat(site.agreed(new Fragment.Sums(ALL, column(Loans.POSITION))))
                 .isEqualTo(new Cells(Matrix.scalar(Loans.ROWS * (Loans.ROWS - 1.0) / 2)));
+    }
+
+    @Test
+    void thePolicysSurveysFindWhatTheyDoWithoutWorkers() {
+        assertThat(surveyedBy(site.sharded)).usingRecursiveComparison().isEqualTo(surveyedBy(site.embedded));
+    }
+
+    private List<Object> surveyedBy(Evaluator evaluator) {
+        Request request = evaluator.request(
+                InProcessSite.attempt("survey"), new AnalystId("ada"), site.store.current(), new Rules(50));
+        RowExpr columns = Loans.X.select(Loans.HEAVY_TAIL, Loans.SOME_MISSING, Loans.SIXTY_ONES);
+        long end = Loans.ROWS - 100;
+        ValueSample sample = new ValueSample.Plan(ALL, columns, end).consumer(request);
+        evaluator.passes().submit(request, ALL, sample).join();
+        List<Grid> grids = IntStream.range(0, 3)
+                .mapToObj(col -> sample.gridOf(col, 50, List.of()))
+                .toList();
+        RowHistory rewrite = new RowHistory(List.of(0L, 4000L), List.of(7L, 2000L));
+        GroupSurvey.Strata strata =
+                new GroupSurvey.Strata(column(Loans.EVEN), 2, new long[] {0, 4000}, List.of(rewrite), end);
+        GroupSurvey groups =
+                new GroupSurvey.Plan(ALL, columns, grids, List.of(column(Loans.MOSTLY_ODD)), strata).consumer(request);
+        PairSurvey pairs = new PairSurvey.Plan(
+                        ALL, columns, new int[] {1, 2}, new boolean[] {true, false}, column(Loans.EVEN), 2, end)
+                .consumer(request);
+        evaluator.passes().submit(request, ALL, groups).join();
+        evaluator.passes().submit(request, ALL, pairs).join();
+        assertThat(pairs.findings().values().stream().mapToLong(part -> part[0]).sum())
+                .isEqualTo(end);
+        return List.of(groups.histogramOf(0), groups.histogramOf(1), pairs.findings());
     }
 
     @Test

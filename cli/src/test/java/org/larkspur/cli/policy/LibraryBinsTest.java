@@ -179,8 +179,7 @@ class LibraryBinsTest {
         Matrix lines = output(
                 Consortium.run("woe", Map.of("data", "loans", "columns", "home", "label", "bad"), lenders), "bins");
 
-        assertThat(IntStream.range(0, risks.length)
-                        .mapToObj(line -> lines.get(line, 9) + " in " + lines.get(line, 10)))
+        assertThat(IntStream.range(0, risks.length).mapToObj(line -> lines.get(line, 9) + " in " + lines.get(line, 10)))
                 .containsExactly("1.0 in 1.0", "2.0 in 1.0", "3.0 in 2.0", "4.0 in 3.0", "5.0 in 4.0", "6.0 in 5.0");
     }
 

@@ -126,14 +126,8 @@ public final class Evaluator implements AutoCloseable {
     }
 
     /** What {@link #evaluate} would refuse at once, for a check that comes before it. */
-    public List<Optional<Verdict>> inspect(
-            AttemptId attempt, AnalystId analyst, Snapshot snapshot, int threshold, Work work) {
-        KeptValues kept = keptBy(attempt);
-        Rules rules = new Rules(threshold).forPeopleWith(snapshot.rowsPerPerson(work.bases()));
-        Request request = new Request(attempt, analyst, snapshot, rules, kept, kept.noDrafts(), true);
-        return work.fragments().stream()
-                .map(fragment -> Inspection.of(request, fragment).objection())
-                .toList();
+    public Optional<Verdict> objectionTo(Request request, Fragment fragment) {
+        return Inspection.of(request, fragment).objection();
     }
 
     /** For the site's own consumers. */

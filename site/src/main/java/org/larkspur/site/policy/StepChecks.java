@@ -25,6 +25,8 @@ import org.larkspur.gate.PartRules;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.executor.Evaluator;
+import org.larkspur.site.memory.KeptValues;
+import org.larkspur.site.scan.Request;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -51,6 +53,7 @@ final class StepChecks {
     private final boolean isGuarded;
     private final Screen screen;
     private final Segments segments;
+    private final KeptValues kept;
     private final Ruling[] rulings;
     /** By their positions in the step, and without their kept values. */
     private final SortedMap<Integer, Fragment> judged = new TreeMap<>();
@@ -63,6 +66,7 @@ final class StepChecks {
         this.isGuarded = !step.approvals().admitEverything();
         this.screen = step.script().under(step.approvals(), step.snapshot().holdings());
         this.segments = step.approvals().segmentsOf(step.snapshot().holdings());
+        this.kept = evaluator.keptBy(step.attempt());
         this.rulings = new Ruling[step.work().fragments().size()];
     }
 
@@ -78,18 +82,18 @@ final class StepChecks {
     private void checkRecipes() {
         List<Optional<Fragment>> plain =
                 (isGuarded ? step.script().keptRecipes() : new KeptRecipes()).spelledOut(step.work());
-        List<Optional<Verdict>> faults =
-                evaluator.inspect(step.attempt(), step.analyst(), step.snapshot(), step.threshold(), step.work());
+        Request request = requestOn(step.snapshot());
         for (int i = 0; i < rulings.length; i++) {
             Fragment asked = step.work().fragments().get(i);
             boolean isJudged = isGuarded || asked instanceof Fragment.Groups;
+            Optional<Verdict> fault = evaluator.objectionTo(request, asked);
             rulings[i] = Ruling.WHOLE;
             if (isJudged && plain.get(i).isEmpty()) {
                 rulings[i] = new Ruling.Decided(new Verdict.Forgotten());
             } else if (isApprovedScript() && leavesTheRange(plain.get(i).orElseThrow())) {
                 rulings[i] = Ruling.refusing(Refusal.EXTREME_SCALE);
-            } else if (faults.get(i).isPresent()) {
-                rulings[i] = new Ruling.Decided(faults.get(i).orElseThrow());
+            } else if (fault.isPresent()) {
+                rulings[i] = new Ruling.Decided(fault.get());
             } else if (isJudged && i >= step.probes() && !(asked instanceof Fragment.LogitFit)) {
                 judged.put(i, plain.get(i).orElseThrow());
             }
@@ -119,8 +123,7 @@ final class StepChecks {
         if (open.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        Passes passes =
-                new Passes(evaluator.passes(), evaluator.request(step.attempt(), step.analyst(), rows, rulesOf(rows)));
+        Passes passes = new Passes(evaluator.passes(), requestOn(rows));
         return rulingsOn(open, passes, Map.of())
                 .thenAccept(found -> found.forEach((i, ruling) -> {
                     known.note(open.get(i), ruling);
@@ -230,6 +233,11 @@ final class StepChecks {
             }
             case Ruling.Admitted(BitSet left, BitSet right) -> rules.without(left, right, gated.next());
         };
+    }
+
+    /** Other attempts may wait for its passes, so they outlive this one. */
+    private Request requestOn(Snapshot rows) {
+        return new Request(step.attempt(), step.analyst(), rows, rulesOf(rows), kept, kept.noDrafts(), false);
     }
 
     private Rules rulesOf(Snapshot rows) {
