@@ -1033,3 +1033,5 @@ One entry for each bug, under its id.
 - [6000](6000-a-harder-yardstick.md) A harder yardstick, and each job's own caps
 - [6600](6600-attacking-declared-outcomes.md) Declared outcomes, attacked before they were built
 - [6601](6601-leaving-out-lenders-that-cannot-answer.md) Leaving out the lenders that cannot answer
+- [6400](6400-certified-groups.md) Groups are certified by a survey, when a job first asks
+- [6401](6401-checks-before-the-pass.md) The part rule runs before the pass
