@@ -49,7 +49,7 @@ class BoundaryTest {
                     .noneMatch(method -> Modifier.isStatic(method.getModifiers()) && !method.isSynthetic());
         }
         assertThat(callers(Cleared.class, "<init>"))
-                .containsExactly("AuditedTable", "OutcomeRules", "ReleaseGate", "SampleAudit");
+                .containsExactly("AuditedTable", "OutcomeRules", "PartRules", "ReleaseGate", "SampleAudit");
         assertThat(callers(AdditiveShare.class, "<init>")).containsExactly("JoinedGate", "JointGate");
         noClasses()
                 .should()

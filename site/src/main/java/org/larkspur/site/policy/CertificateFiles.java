@@ -95,7 +95,10 @@ public final class CertificateFiles {
     /** Empty for what any job can make up, such as a score, or a cohort at a site that admits any script. */
     private Optional<Path> fileOf(Subject subject) {
         DataVersion version = subject.division().snapshot().version().whole();
-        if (!subject.isGuarded() || StoredColumn.of(subject.variable()).isEmpty() || !version.equals(current.get())) {
+        if (!subject.isGuarded()
+                || !subject.asked().isEmpty()
+                || StoredColumn.of(subject.variable()).isEmpty()
+                || !version.equals(current.get())) {
             return Optional.empty();
         }
         String name = RULES + " " + subject.lineage() + " "

@@ -75,6 +75,7 @@ final class Certification {
                         declared.stream().flatMapToDouble(cut -> DoubleStream.of(Math.nextDown(cut), cut)),
                         DoubleStream.of(grid.edges()))
                 .forEach(at -> edges.putIfAbsent(grid.cellOf(at) + 1, new Edge(at, declared)));
+        subject.asked().forEach(at -> edges.putIfAbsent(grid.cellOf(at) + 1, new Edge(at, declared)));
         Map<Integer, Optional<Thin>> objections = new HashMap<>();
         edges.forEach((cell, edge) -> objections.put(cell, objectionTo(edge)));
 

@@ -3,6 +3,7 @@ package org.larkspur.site.policy;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.larkspur.algebra.groups.ColumnGroups;
 
 /**
@@ -30,10 +31,14 @@ record CertifiedGroups(
     /** Codes that a test must take all or none of, and the layer for whose sake. */
     record Pool(List<Integer> codes, Thin place) {}
 
-    /** Whether the split can be judged. An edge that is finer than any that was counted cannot. */
-    boolean knows(Split split) {
-        return !(split instanceof Split.AtEdge(var _, double edge))
-                || stretchOf(edge).isPresent();
+    /** The edges among these that lie inside a cell with rows, and so need a survey of their own. */
+    List<Double> unknownAmong(List<Split> splits) {
+        return splits.stream()
+                .flatMap(split -> split instanceof Split.AtEdge(var _, double edge) ? Stream.of(edge) : Stream.empty())
+                .filter(edge -> stretchOf(edge).isEmpty())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     Optional<Thin> objectionTo(Split split) {

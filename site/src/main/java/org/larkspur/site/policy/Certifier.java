@@ -93,12 +93,15 @@ final class Certifier {
         CompletableFuture<?> pass =
                 areAllLevels ? CompletableFuture.completedFuture(null) : scan.submit(request, first.rows(), sample);
         return pass.thenApply(_ -> IntStream.range(0, subjects.size())
-                .mapToObj(i -> subjects.get(i)
-                        .codes()
-                        .map(Codes::grid)
-                        .orElseGet(() -> sample.gridOf(
-                                i, first.rules().threshold(), subjects.get(i).cuts())))
+                .mapToObj(i -> gridOf(subjects.get(i), sample, i))
                 .toList());
+    }
+
+    private static Grid gridOf(Subject subject, ValueSample sample, int column) {
+        return subject.codes()
+                .map(Codes::grid)
+                .orElseGet(() -> sample.gridOf(column, subject.rules().threshold(), subject.cuts())
+                        .with(subject.asked().stream().flatMapToDouble(at -> new Edge(at, subject.cuts()).bounds())));
     }
 
     /** Each of the scan's threads has counts of its own, so a survey takes only as many columns as keep them small. */

@@ -50,6 +50,11 @@ record Edge(double at, double low, double high, List<Double> cuts) {
                         .allMatch(cut -> rows.upTo(cut) == below || counted.between(at, cut) >= threshold);
     }
 
+    /** The values up to which the rows must be counted to judge it, besides the cuts. */
+    DoubleStream bounds() {
+        return DoubleStream.concat(rounder(at, -1), rounder(at, 1));
+    }
+
     /** A cohort may take the rows that lie on a cut, or leave them. */
     private DoubleStream declared() {
         return cuts.stream().flatMapToDouble(cut -> DoubleStream.of(Math.nextDown(cut), cut));

@@ -165,7 +165,7 @@ final class PartJudge {
         }
     }
 
-    /** It reads no row. No difference of two extremes gives a sum, so their edges do not matter. */
+    /** No difference of two extremes gives a sum, so their edges do not matter. */
     private void needsCertifiedGroups(Sum sum) {
         if (site.screen().splits().isEmpty() || sum.isLeftToTheGate() || sum.fragment instanceof Fragment.Extremes) {
             return;
@@ -182,23 +182,26 @@ final class PartJudge {
                 Optional<Codes> codes = splits.getFirst() instanceof Split.ByLevels levels
                         ? Optional.of(levels.codes())
                         : Optional.empty();
-                site.certificates()
-                        .of(site.subjectOf(variable, codes, division, CountedClasses.NONE))
-                        .ifPresent(groups -> lookUp(splits, groups, division, sum));
+                lookUp(splits, site.subjectOf(variable, codes, division, CountedClasses.NONE), sum);
             });
         }
     }
 
-    private static void lookUp(List<Split> splits, CertifiedGroups groups, Division division, Sum sum) {
-        Stream<RowExpr> variable = Stream.of(splits.getFirst().variable());
-        if (splits.stream().allMatch(groups::knows)) {
-            splits.stream()
-                    .flatMap(split -> groups.objectionTo(split).stream())
-                    .findFirst()
-                    .ifPresent(place -> sum.refuse(variable, division, place, Refusal.CLOSE_BINS));
-        } else {
-            sum.objections.add(Objection.to(variable, Refusal.CLOSE_BINS));
-        }
+    /** A model from another version may have edges that this one's rows did not suggest. */
+    private void lookUp(List<Split> splits, Subject subject, Sum sum) {
+        site.certificates()
+                .of(subject)
+                .flatMap(usual -> {
+                    List<Double> unknown = usual.unknownAmong(splits);
+                    return unknown.isEmpty()
+                            ? Optional.of(usual)
+                            : site.certificates().of(subject.asking(unknown));
+                })
+                .flatMap(groups -> splits.stream()
+                        .flatMap(split -> groups.objectionTo(split).stream())
+                        .findFirst())
+                .ifPresent(place ->
+                        sum.refuse(Stream.of(subject.variable()), subject.division(), place, Refusal.CLOSE_BINS));
     }
 
     private void addSets(Sum sum) {

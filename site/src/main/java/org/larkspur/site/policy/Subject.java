@@ -13,6 +13,7 @@ import org.larkspur.gate.Rules;
  * @param rows all of a table's, unless the site admits any script
  * @param codes empty for a number
  * @param cuts where a number's declared segments begin
+ * @param asked edges to be judged besides those that the rows suggest
  */
 record Subject(
         Division division,
@@ -22,10 +23,15 @@ record Subject(
         CountedClasses classes,
         RowExpr variable,
         Optional<Codes> codes,
-        List<Double> cuts) {
+        List<Double> cuts,
+        List<Double> asked) {
 
     Subject withoutClasses() {
-        return new Subject(division, rows, rules, isGuarded, CountedClasses.NONE, variable, codes, cuts);
+        return new Subject(division, rows, rules, isGuarded, CountedClasses.NONE, variable, codes, cuts, asked);
+    }
+
+    Subject asking(List<Double> edges) {
+        return new Subject(division, rows, rules, isGuarded, classes, variable, codes, cuts, edges);
     }
 
     /** Equal for the subjects that one survey can count. */
@@ -44,7 +50,7 @@ record Subject(
         return Lineage.of("certified groups")
                 .add(ofSurvey())
                 .add(variable.lineage())
-                .add(codes + " " + cuts)
+                .add(codes + " " + cuts + " " + asked)
                 .build();
     }
 }

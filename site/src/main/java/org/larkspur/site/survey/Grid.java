@@ -66,14 +66,15 @@ public record Grid(double[] bounds, double[] edges) {
                 common.add(sample[at]);
             }
         }
-        DoubleStream bounds = DoubleStream.concat(
-                DoubleStream.concat(
-                        DoubleStream.of(Double.NEGATIVE_INFINITY, Double.MAX_VALUE),
-                        edges.stream().mapToDouble(edge -> edge)),
-                common.stream().flatMapToDouble(value -> DoubleStream.of(Math.nextDown(value), value)));
-        return new Grid(
-                bounds.map(bound -> bound + 0.0).distinct().sorted().toArray(),
-                edges.stream().mapToDouble(edge -> edge).toArray());
+        double[] round = edges.stream().mapToDouble(edge -> edge).toArray();
+        return new Grid(round, round)
+                .with(DoubleStream.of(Double.NEGATIVE_INFINITY, Double.MAX_VALUE))
+                .with(common.stream().flatMapToDouble(value -> DoubleStream.of(Math.nextDown(value), value)));
+    }
+
+    public Grid with(DoubleStream more) {
+        DoubleStream all = DoubleStream.concat(DoubleStream.of(bounds), more);
+        return new Grid(all.map(bound -> bound + 0.0).distinct().sorted().toArray(), edges);
     }
 
     public int cells() {
