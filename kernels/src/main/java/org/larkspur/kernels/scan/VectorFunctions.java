@@ -4,7 +4,6 @@ import static org.larkspur.kernels.scan.Lanes.LANES;
 import static org.larkspur.kernels.scan.Lanes.SPECIES;
 
 import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
@@ -42,25 +41,6 @@ public final class VectorFunctions {
             case EXP, LOG, SIN, COS, TANH, SIGMOID -> false;
             default -> true;
         };
-    }
-
-    /** Whether each of the first {@code count} magnitudes is zero, or from {@code least} to just under {@code greatest}. */
-    public static boolean allZeroOrWithin(double[] values, int count, double least, double greatest) {
-        // Magnitudes are in the order of their bits, so a difference's sign tells which is the greater.
-        LongVector low = LongVector.broadcast(LongVector.SPECIES_PREFERRED, Double.doubleToRawLongBits(least));
-        LongVector high = LongVector.broadcast(LongVector.SPECIES_PREFERRED, Double.doubleToRawLongBits(greatest) - 1);
-        LongVector zero = LongVector.zero(LongVector.SPECIES_PREFERRED);
-        LongVector outside = zero;
-        int whole = SPECIES.loopBound(count);
-        for (int i = 0; i < whole; i += LANES) {
-            LongVector size = at(values, i).abs().reinterpretAsLongs();
-            outside = size.sub(low).and(zero.sub(size)).or(high.sub(size)).or(outside);
-        }
-        boolean all = outside.reduceLanes(VectorOperators.OR) >= 0;
-        for (int i = whole; i < count; i++) {
-            all &= values[i] == 0 || (Math.abs(values[i]) >= least && Math.abs(values[i]) < greatest);
-        }
-        return all;
     }
 
     /** The index of the first value from {@code from} on that is infinite or under {@code least} in magnitude, or {@code count}. */

@@ -1,9 +1,7 @@
 package org.larkspur.site.scan;
 
 import java.util.Arrays;
-import org.larkspur.algebra.SafeRange;
 import org.larkspur.kernels.scan.RowPanel;
-import org.larkspur.kernels.scan.VectorFunctions;
 
 /** One thread's rows of a {@link DerivedTable} on its tile. A row is computed when a cohort first needs it. */
 final class DerivedPanel implements AutoCloseable {
@@ -12,7 +10,6 @@ final class DerivedPanel implements AutoCloseable {
     private final int[] missing = new int[Tile.ROWS];
     private DerivedTable table;
     private DerivedTable.Reader reader;
-    private boolean inSafeRange;
 
     boolean holds(DerivedTable other) {
         return other == table || other.equals(table);
@@ -36,7 +33,6 @@ final class DerivedPanel implements AutoCloseable {
     /** For a new tile. */
     void clear() {
         Arrays.fill(loaded, 0);
-        inSafeRange = true;
     }
 
     /** So that it keeps no version of the data alive. */
@@ -52,17 +48,11 @@ final class DerivedPanel implements AutoCloseable {
         for (int from = 0; from < count; from += table.rowsAtOnce()) {
             int rows = Math.min(table.rowsAtOnce(), count - from);
             double[] values = reader.rows(cache::rows, missing, from, rows);
-            inSafeRange &= VectorFunctions.allZeroOrWithin(values, rows * cols, SafeRange.SMALLEST, SafeRange.LARGEST);
             for (int row = 0; row < rows; row++) {
                 panel.copyRow(values, row * cols, missing[from + row]);
             }
         }
         return panel;
-    }
-
-    /** Whether all the cells so far are. */
-    boolean inSafeRange() {
-        return inSafeRange;
     }
 
     @Override
