@@ -5,7 +5,7 @@
 
 ## What was built
 
-A `Subject` is a variable, a way of dividing the rows, and the classes to be counted. Two scan consumers count its histogram in each part and batch. `Certification` turns that into `CertifiedGroups`:
+A `GroupedVariable` is a variable, a way of dividing the rows, and the classes to be counted. Two scan consumers count its histogram in each part and batch. `Certification` turns that into `CertifiedGroups`:
 the groups to list, a verdict on every edge of the grid, the pools of levels, and the fill. The histogram is then dropped.
 The library's edges and levels are looked up in it. `SplitTally`, which read the rows for each edge, is deleted, and so are the two kinds of probe that the search needed.
 
@@ -15,10 +15,11 @@ The rule for an edge is the old one, word for word. That made the switch safe: *
 
 | 5005 said | Built | Why |
 |---|---|---|
-| All columns, at publication | The columns that a job asks for, at its first step | A cohort may test any combination of declared columns and folds, and a label may be any flag. The subjects cannot be listed beforehand. Scores and ratios need the same code anyway |
+| All columns, at publication | The columns that a job asks for, at its first step | A cohort may test any combination of declared columns and folds, and a label may be any flag. They cannot be listed beforehand. Scores and ratios need the same code anyway |
 | One pass, on the fixed tree | A sample first, then the counts | A fixed resolution fails either for dates and large offsets, or for heavy tails with special codes. Refining by digits takes up to six passes. The sample is the 8,192 rows of lowest hash, so threads and workers find the same one. It computes only the tiles that have a candidate |
 | Counts add on an append | The new version is surveyed again | Counts add only on the same grid. The old grid has no edges among new dates. A grid that grows from the cached one would depend on whether the cache was lost, and a repeated job would get other bins. The price is two shared passes a month |
 | The counts are kept | Only what follows from them | By arithmetic, a column in 5 folds, 4 segments and 12 batches with a label has 2.7 MB of counts. Its verdicts take about 20 kB |
+| An edge is looked up, with no row read | One that lies inside a cell of the grid gets a survey of its own | At first it was refused. That stopped the test `label < 0`, and would have stopped saved models |
 | Pairs of bins are certified too | They are judged at first use, and remembered | See below |
 
 **A label's classes must allow an edge as all rows do,** with enough in both halves of its range. Taking edges greedily gives a few more bins. But two cohorts' lists could then be three defaults apart, which is V6 between cohorts.

@@ -50,7 +50,7 @@ public final class CertificateFiles {
         return files;
     }
 
-    Optional<CertifiedGroups> read(Subject subject) {
+    Optional<CertifiedGroups> read(GroupedVariable subject) {
         return fileOf(subject).filter(Files::exists).flatMap(file -> {
             try (InputStream stored = Files.newInputStream(file);
                     InputStream in = new GZIPInputStream(stored)) {
@@ -62,7 +62,7 @@ public final class CertificateFiles {
         });
     }
 
-    synchronized void write(Subject subject, CertifiedGroups groups) {
+    synchronized void write(GroupedVariable subject, CertifiedGroups groups) {
         fileOf(subject).ifPresent(file -> {
             try {
                 Path draft = Files.createDirectories(folder).resolve("draft");
@@ -93,7 +93,7 @@ public final class CertificateFiles {
     }
 
     /** Empty for what any job can make up, such as a score, or a cohort at a site that admits any script. */
-    private Optional<Path> fileOf(Subject subject) {
+    private Optional<Path> fileOf(GroupedVariable subject) {
         DataVersion version = subject.division().snapshot().version().whole();
         if (!subject.isGuarded()
                 || !subject.asked().isEmpty()

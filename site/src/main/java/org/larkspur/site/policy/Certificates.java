@@ -11,7 +11,7 @@ import org.larkspur.algebra.Lineage;
 final class Certificates {
     private final Certifier certifier;
     private final Map<Lineage, CompletableFuture<CertifiedGroups>> surveyed;
-    private final Map<Lineage, Subject> missing = new LinkedHashMap<>();
+    private final Map<Lineage, GroupedVariable> missing = new LinkedHashMap<>();
 
     /** @param surveyed for this step. All are complete */
     Certificates(Certifier certifier, Map<Lineage, CompletableFuture<CertifiedGroups>> surveyed) {
@@ -20,7 +20,7 @@ final class Certificates {
     }
 
     /** @throws Denial if its survey has failed */
-    Optional<CertifiedGroups> of(Subject subject) {
+    Optional<CertifiedGroups> of(GroupedVariable subject) {
         Lineage name = subject.lineage();
         if (surveyed.containsKey(name)) {
             return Optional.of(Denial.unlessDone(surveyed.get(name)));
@@ -32,7 +32,7 @@ final class Certificates {
         return known;
     }
 
-    Collection<Subject> missing() {
+    Collection<GroupedVariable> missing() {
         return missing.values();
     }
 }

@@ -39,7 +39,7 @@ final class Certification {
     /** A range with a smaller share of the rows is not divided in a list, though its edges are judged. */
     private static final double FINEST = 1.0 / 96;
 
-    private final Subject subject;
+    private final GroupedVariable subject;
     private final Histogram histogram;
     private final CountedClasses classes;
     private final int threshold;
@@ -48,7 +48,7 @@ final class Certification {
     private final Counts total;
     private final Cuts cuts;
 
-    private Certification(Subject subject, Histogram histogram) {
+    private Certification(GroupedVariable subject, Histogram histogram) {
         this.subject = subject;
         this.histogram = histogram;
         this.classes = subject.classes();
@@ -63,7 +63,7 @@ final class Certification {
     }
 
     /** @param histogram with the flags of the subject's classes first */
-    static CertifiedGroups of(Subject subject, Histogram histogram) {
+    static CertifiedGroups of(GroupedVariable subject, Histogram histogram) {
         Certification own = new Certification(subject, histogram);
         return subject.codes().map(own::ofLevels).orElseGet(own::ofNumber);
     }
@@ -92,7 +92,7 @@ final class Certification {
                 .forEach(edge -> candidates.add(
                         new Cut(edge.getKey(), Optional.of(edge.getValue()).filter(_ -> subject.isGuarded()))));
         List<Cut> made = cuts.among(candidates, classes);
-        List<Group> groups = groupsBetween(
+        List<CertifiedGroup> groups = groupsBetween(
                 made.subList(0, Math.min(made.size(), Fragment.Groups.MOST_INTERVALS - 1)),
                 (from, to) -> binOf(from, to, edges.keySet()));
         return certified(groups, made, this::fillOfNumber, stretchesOf(objections), List.of());
@@ -208,7 +208,7 @@ final class Certification {
                 subject,
                 histogram.withCells(IntStream.of(order).map(codes::cellOf).toArray()));
         List<Cut> made = moved.cuts.among(candidates, classes);
-        List<Group> groups = moved.groupsBetween(
+        List<CertifiedGroup> groups = moved.groupsBetween(
                 made,
                 (from, to) -> IntStream.range(from, Math.min(to, order.length))
                         .mapToObj(at -> order[at] == codes.gaps() ? Piece.gaps(0) : Piece.value(0, order[at]))
@@ -216,16 +216,16 @@ final class Certification {
         return certified(groups, made, () -> 0, List.of(), pools);
     }
 
-    private List<Group> groupsBetween(List<Cut> made, BiFunction<Integer, Integer, List<Piece>> piecesOf) {
+    private List<CertifiedGroup> groupsBetween(List<Cut> made, BiFunction<Integer, Integer, List<Piece>> piecesOf) {
         NavigableMap<Integer, Integer> ranks = new TreeMap<>(Map.of(0, -1));
         IntStream.range(0, made.size()).forEach(rank -> ranks.put(made.get(rank).cell(), rank));
-        List<Group> groups = new ArrayList<>();
+        List<CertifiedGroup> groups = new ArrayList<>();
         ranks.forEach((from, rank) -> {
             int to = Objects.requireNonNullElse(ranks.higherKey(from), grid.cells());
             int mode = commonestIn(from, to);
             IntToLongFunction ofOutcome =
                     flag -> classes.outcome().isEmpty() ? 0 : total.ones(flag).in(from, to);
-            groups.add(new Group(
+            groups.add(new CertifiedGroup(
                     piecesOf.apply(from, to),
                     rowsIn(from, to),
                     mode < 0 ? 0 : rowsIn(mode, mode + 1),
@@ -239,7 +239,11 @@ final class Certification {
     }
 
     private CertifiedGroups certified(
-            List<Group> groups, List<Cut> made, DoubleSupplier fill, List<Stretch> stretches, List<Pool> pools) {
+            List<CertifiedGroup> groups,
+            List<Cut> made,
+            DoubleSupplier fill,
+            List<Stretch> stretches,
+            List<Pool> pools) {
         int gapsCell = grid.gapsCell();
         boolean hasGaps = rowsIn(gapsCell, grid.cells()) > 0;
         boolean areFew = hasGaps

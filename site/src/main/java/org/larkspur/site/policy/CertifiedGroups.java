@@ -17,7 +17,7 @@ import org.larkspur.algebra.groups.ColumnGroups;
  * @param pools of levels
  */
 record CertifiedGroups(
-        List<Group> groups,
+        List<CertifiedGroup> groups,
         ColumnGroups.Gaps gaps,
         double fill,
         boolean summable,

@@ -21,7 +21,7 @@ import org.larkspur.site.survey.GroupSurvey;
 import org.larkspur.site.survey.Histogram;
 import org.larkspur.site.survey.ValueSample;
 
-/** Certifies each {@link Subject} once, by two passes of the shared scan that all who ask meanwhile wait for. */
+/** Certifies each {@link GroupedVariable} once, by two passes of the shared scan that all who ask meanwhile wait for. */
 final class Certifier {
     private static final int COLUMNS_OF_A_SAMPLE = 32;
     private static final long BYTES_OF_A_SURVEY = 2L << 20;
@@ -39,7 +39,7 @@ final class Certifier {
     }
 
     /** It reads no row. */
-    Optional<CertifiedGroups> known(Subject subject) {
+    Optional<CertifiedGroups> known(GroupedVariable subject) {
         return findingsOn(subject).known(questionOf(subject)).or(() -> {
             Optional<CertifiedGroups> stored = files.read(subject);
             stored.ifPresent(groups -> findingsOn(subject).keep(questionOf(subject), groups));
@@ -48,10 +48,10 @@ final class Certifier {
     }
 
     /** @param request for the subjects' snapshot, which must stay pinned until all the results are there */
-    Map<Lineage, CompletableFuture<CertifiedGroups>> certify(Collection<Subject> subjects, Request request) {
+    Map<Lineage, CompletableFuture<CertifiedGroups>> certify(Collection<GroupedVariable> subjects, Request request) {
         Map<Lineage, CompletableFuture<CertifiedGroups>> results = new HashMap<>();
-        Map<Lineage, List<Subject>> bySurvey = new LinkedHashMap<>();
-        for (Subject subject : subjects) {
+        Map<Lineage, List<GroupedVariable>> bySurvey = new LinkedHashMap<>();
+        for (GroupedVariable subject : subjects) {
             CompletableFuture<CertifiedGroups> own = new CompletableFuture<>();
             CompletableFuture<CertifiedGroups> other = underWay.putIfAbsent(subject.lineage(), own);
             results.put(subject.lineage(), other == null ? own : other);
@@ -67,13 +67,13 @@ final class Certifier {
     }
 
     /** Nobody hears before the last pass is over, since the first to ask then lets go of the rows. */
-    private void start(List<Subject> subjects, Request request) {
+    private void start(List<GroupedVariable> subjects, Request request) {
         Map<Lineage, CertifiedGroups> found = new ConcurrentHashMap<>();
         var _ = CompletableFuture.completedFuture(subjects)
                 .thenCompose(_ -> gridsOf(subjects, request))
                 .thenCompose(grids -> surveyInRuns(subjects, grids, request, found))
                 .whenComplete((_, failure) -> subjects.stream()
-                        .map(Subject::lineage)
+                        .map(GroupedVariable::lineage)
                         .forEach(name -> {
                             if (found.containsKey(name)) {
                                 underWay.remove(name).complete(found.get(name));
@@ -83,8 +83,8 @@ final class Certifier {
                         }));
     }
 
-    private CompletableFuture<List<Grid>> gridsOf(List<Subject> subjects, Request request) {
-        Subject first = subjects.getFirst();
+    private CompletableFuture<List<Grid>> gridsOf(List<GroupedVariable> subjects, Request request) {
+        GroupedVariable first = subjects.getFirst();
         ValueSample sample = new ValueSample.Plan(
                         first.rows(), columnsOf(subjects), first.division().end())
                 .consumer(request);
@@ -97,7 +97,7 @@ final class Certifier {
                 .toList());
     }
 
-    private static Grid gridOf(Subject subject, ValueSample sample, int column) {
+    private static Grid gridOf(GroupedVariable subject, ValueSample sample, int column) {
         return subject.codes()
                 .map(Codes::grid)
                 .orElseGet(() -> sample.gridOf(column, subject.rules().threshold(), subject.cuts())
@@ -106,8 +106,8 @@ final class Certifier {
 
     /** Each of the scan's threads has counts of its own, so a survey takes only as many columns as keep them small. */
     private CompletableFuture<Void> surveyInRuns(
-            List<Subject> subjects, List<Grid> grids, Request request, Map<Lineage, CertifiedGroups> found) {
-        Subject first = subjects.getFirst();
+            List<GroupedVariable> subjects, List<Grid> grids, Request request, Map<Lineage, CertifiedGroups> found) {
+        GroupedVariable first = subjects.getFirst();
         GroupSurvey.Strata strata = first.division().strata();
         int cells = grids.stream().mapToInt(Grid::cells).max().orElseThrow();
         long ofAColumn = GroupSurvey.bytesOf(cells, first.classes().flags().size(), strata);
@@ -115,7 +115,7 @@ final class Certifier {
         List<CompletableFuture<?>> surveys = new ArrayList<>();
         for (int from = 0; from < subjects.size(); from += run) {
             int to = Math.min(from + run, subjects.size());
-            List<Subject> some = List.copyOf(subjects.subList(from, to));
+            List<GroupedVariable> some = List.copyOf(subjects.subList(from, to));
             GroupSurvey survey = new GroupSurvey.Plan(
                             first.rows(),
                             columnsOf(some),
@@ -134,7 +134,7 @@ final class Certifier {
         return CompletableFuture.allOf(surveys.toArray(CompletableFuture[]::new));
     }
 
-    private CertifiedGroups conclude(Subject subject, Histogram histogram) {
+    private CertifiedGroups conclude(GroupedVariable subject, Histogram histogram) {
         CertifiedGroups groups = certifyAndKeep(subject, histogram);
         if (subject.isGuarded() && !subject.classes().equals(CountedClasses.NONE)) {
             // The job's sums are looked up without classes, and would take two more passes.
@@ -143,22 +143,22 @@ final class Certifier {
         return groups;
     }
 
-    private CertifiedGroups certifyAndKeep(Subject subject, Histogram histogram) {
+    private CertifiedGroups certifyAndKeep(GroupedVariable subject, Histogram histogram) {
         CertifiedGroups groups = Certification.of(subject, histogram);
         findingsOn(subject).keep(questionOf(subject), groups);
         files.write(subject, groups);
         return groups;
     }
 
-    private Findings findingsOn(Subject subject) {
+    private Findings findingsOn(GroupedVariable subject) {
         return checks.findingsOn(subject.division().table(), new Workspace(0));
     }
 
-    private static Findings.Question<CertifiedGroups> questionOf(Subject subject) {
+    private static Findings.Question<CertifiedGroups> questionOf(GroupedVariable subject) {
         return GROUPS.about(subject.lineage(), 0);
     }
 
-    private static RowExpr columnsOf(List<Subject> subjects) {
-        return RowExpr.concat(subjects.stream().map(Subject::variable).toList());
+    private static RowExpr columnsOf(List<GroupedVariable> subjects) {
+        return RowExpr.concat(subjects.stream().map(GroupedVariable::variable).toList());
     }
 }

@@ -102,15 +102,15 @@ final class CheckedRows {
                 });
     }
 
-    Subject subjectOf(RowExpr variable, Optional<Codes> codes, Division division, CountedClasses classes) {
+    GroupedVariable subjectOf(RowExpr variable, Optional<Codes> codes, Division division, CountedClasses classes) {
         Cohort all = Cohort.allOf(division.table().holding().dataset());
         List<Double> cuts = codes.isEmpty() ? segments.cutsOf(variable) : List.of();
-        return new Subject(division, all, rules, true, classes, variable, codes, cuts, List.of());
+        return new GroupedVariable(division, all, rules, true, classes, variable, codes, cuts, List.of());
     }
 
     /** At a site that admits any script, where only a cohort's own rows matter. */
-    Subject subjectOf(RowExpr variable, Optional<Codes> codes, Cohort cohort, CountedClasses classes) {
+    GroupedVariable subjectOf(RowExpr variable, Optional<Codes> codes, Cohort cohort, CountedClasses classes) {
         Division whole = Division.wholeOf(snapshot, snapshot.tables().get(cohort.base()));
-        return new Subject(whole, cohort, rules, false, classes, variable, codes, List.of(), List.of());
+        return new GroupedVariable(whole, cohort, rules, false, classes, variable, codes, List.of(), List.of());
     }
 }

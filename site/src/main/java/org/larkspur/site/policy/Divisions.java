@@ -66,13 +66,13 @@ final class Divisions {
                 .toList();
     }
 
-    Selection of(Fragment fragment) {
+    SelectedRows of(Fragment fragment) {
         List<RowExpr> others = new ArrayList<>(conjunctsOf(fragment.cohort()));
         Set<RowExpr> declared =
                 others.stream().filter(filter -> cutBy(filter).isPresent()).collect(Collectors.toSet());
         others.removeIf(filter -> declared.contains(filter) || filter.op() instanceof RowOp.HeldBy);
         Parts own = declared.stream().map(filter -> cutBy(filter).orElseThrow()).reduce(Parts.ONE, Parts::and);
-        return new Selection(
+        return new SelectedRows(
                 declared,
                 others,
                 of(fragment, own, declared),

@@ -32,10 +32,10 @@ final class GroupLists {
 
     private final CheckedRows site;
     private final PartJudge judge;
-    private final Outcomes outcomes;
+    private final OutcomeCounts outcomes;
     private final boolean isGuarded;
 
-    GroupLists(CheckedRows site, PartJudge judge, Outcomes outcomes, boolean isGuarded) {
+    GroupLists(CheckedRows site, PartJudge judge, OutcomeCounts outcomes, boolean isGuarded) {
         this.site = site;
         this.judge = judge;
         this.outcomes = outcomes;
@@ -62,7 +62,7 @@ final class GroupLists {
         if (small.isPresent()) {
             return small.map(Ruling::refusing);
         }
-        List<Subject> subjects = RecipeColumn.allOf(asked.columns())
+        List<GroupedVariable> subjects = RecipeColumn.allOf(asked.columns())
                 .map(column -> subjectOf(column, asked))
                 .toList();
         List<CertifiedGroups> certified = subjects.stream()
@@ -77,7 +77,7 @@ final class GroupLists {
         LongStream.Builder rows = LongStream.builder();
         for (int col = 0; col < cols; col++) {
             CertifiedGroups own = certified.get(col);
-            List<Group> groups = new ArrayList<>(own.groups());
+            List<CertifiedGroup> groups = new ArrayList<>(own.groups());
             if (isGuarded && asked.use() != Fragment.Groups.Use.FACTS) {
                 joinRefused(groups, subjects.get(col), asked);
             }
@@ -92,7 +92,7 @@ final class GroupLists {
                 new Ruling.Listed(asked, new GroupList(columns), rows.build().min()));
     }
 
-    private Subject subjectOf(RecipeColumn column, Fragment.Groups asked) {
+    private GroupedVariable subjectOf(RecipeColumn column, Fragment.Groups asked) {
         Optional<Codes> codes = asked.levels() > 0
                 ? Optional.of(Codes.ofText(asked.levels()))
                 : column.stored()
@@ -105,7 +105,7 @@ final class GroupLists {
         if (!isGuarded) {
             return site.subjectOf(column.recipe(), codes, asked.cohort(), new CountedClasses(flags, Optional.empty()));
         }
-        Selection rows = site.divisions().of(asked);
+        SelectedRows rows = site.divisions().of(asked);
         return site.subjectOf(
                 column.recipe(),
                 codes,
@@ -114,7 +114,7 @@ final class GroupLists {
     }
 
     /** Groups are certified on all the rows, so a filter that is no declared segment becomes a class. */
-    private CountedClasses classesOf(List<RowExpr> flags, Selection rows, boolean ofStoredColumn) {
+    private CountedClasses classesOf(List<RowExpr> flags, SelectedRows rows, boolean ofStoredColumn) {
         Optional<RowExpr> filter = rows.others().stream().reduce((some, more) -> some.zip(BinaryOp.AND, more));
         if (filter.isPresent()) {
             Stream<RowExpr> within = flags.stream()
@@ -135,15 +135,15 @@ final class GroupLists {
     }
 
     /** Of each column, with its gaps filled. */
-    private static List<Fragment> sumsOf(List<Subject> subjects, Fragment.Groups asked) {
+    private static List<Fragment> sumsOf(List<GroupedVariable> subjects, Fragment.Groups asked) {
         return subjects.stream()
-                .map(Subject::variable)
+                .map(GroupedVariable::variable)
                 .<Fragment>map(value -> new Fragment.Sums(
                         asked.cohort(), value.map(UnaryOp.IS_NAN).choose(RowExpr.constant(0), value)))
                 .toList();
     }
 
-    private void joinRefused(List<Group> groups, Subject subject, Fragment.Groups asked) {
+    private void joinRefused(List<CertifiedGroup> groups, GroupedVariable subject, Fragment.Groups asked) {
         boolean areLevels = subject.codes().isPresent();
         boolean meetsOthers =
                 asked.use() == Fragment.Groups.Use.SUMS || !subject.classes().equals(CountedClasses.NONE);
@@ -200,7 +200,7 @@ final class GroupLists {
     }
 
     /** Joins each group at such a position with the one before it. */
-    private static void joinWhere(List<Group> groups, IntPredicate joins, boolean areLevels) {
+    private static void joinWhere(List<CertifiedGroup> groups, IntPredicate joins, boolean areLevels) {
         for (int at = groups.size() - 1; at > 0; at--) {
             if (joins.test(at)) {
                 groups.set(at - 1, groups.get(at - 1).joinedWith(groups.remove(at), areLevels));

@@ -47,7 +47,7 @@ final class PartJudge {
     private final class Sum {
         private final Fragment fragment;
         private final Purpose purpose;
-        private final Selection rows;
+        private final SelectedRows rows;
         private final boolean isForJob;
         private final Division division;
         /** Those in which its sets are counted. */
@@ -188,7 +188,7 @@ final class PartJudge {
     }
 
     /** A model from another version may have edges that this one's rows did not suggest. */
-    private void lookUp(List<Split> splits, Subject subject, Sum sum) {
+    private void lookUp(List<Split> splits, GroupedVariable subject, Sum sum) {
         site.certificates()
                 .of(subject)
                 .flatMap(usual -> {

@@ -37,14 +37,14 @@ import org.larkspur.site.store.Table;
  *   <li>what its recipe alone shows;
  *   <li>the {@link Admissions} of earlier steps;
  *   <li>the rare values and pairs among the call's columns;
- *   <li>the certified groups, which answer a list of them ({@link GroupLists}) and a count of {@link Outcomes};
+ *   <li>the certified groups, which answer a list of them ({@link GroupLists}) and a count of {@link OutcomeCounts};
  *   <li>the {@link PartJudge};
  *   <li>the scan and the gate.
  * </ol>
  */
 final class StepChecks {
     /** The rulings mean nothing unless no groups are missing. */
-    private record Round(Map<Integer, Ruling> rulings, Collection<Subject> missing) {}
+    private record Round(Map<Integer, Ruling> rulings, Collection<GroupedVariable> missing) {}
 
     private final PartRule.Step step;
     private final Evaluator evaluator;
@@ -165,7 +165,7 @@ final class StepChecks {
             return refusingAll(open, rarity.get().refusal());
         }
         PartJudge judge = new PartJudge(site);
-        Outcomes outcomes = new Outcomes(site);
+        OutcomeCounts outcomes = new OutcomeCounts(site);
         GroupLists lists = new GroupLists(site, judge, outcomes, isGuarded);
         Map<Integer, Ruling> found = new HashMap<>();
         SortedMap<Integer, Fragment> sums = new TreeMap<>();

@@ -16,8 +16,8 @@ import org.larkspur.gate.OutcomeRules;
  * @param rank how many cuts were made before the one at which it begins
  * @param outcome in the cohort, if one is counted
  */
-record Group(List<Piece> pieces, long rows, long ofMode, int rank, OutcomeRules.Count outcome) {
-    Group joinedWith(Group next, boolean areLevels) {
+record CertifiedGroup(List<Piece> pieces, long rows, long ofMode, int rank, OutcomeRules.Count outcome) {
+    CertifiedGroup joinedWith(CertifiedGroup next, boolean areLevels) {
         List<Piece> both = new ArrayList<>(pieces);
         both.addAll(next.pieces);
         long all = rows + next.rows;
@@ -26,7 +26,7 @@ record Group(List<Piece> pieces, long rows, long ofMode, int rank, OutcomeRules.
             double mode = 2 * most > all ? both.get(most == ofMode ? 0 : 1).mode() : Double.NaN;
             both.set(0, new Piece(0, both.getFirst().floor(), both.remove(1).high(), mode));
         }
-        return new Group(
+        return new CertifiedGroup(
                 both,
                 all,
                 most,

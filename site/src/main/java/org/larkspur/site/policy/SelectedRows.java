@@ -12,4 +12,4 @@ import org.larkspur.algebra.rows.RowExpr;
  * @param own into which the declared ones cut the rows
  * @param ofJob into which all of a procedure's arguments do. An approved script has only its fragments' filters
  */
-record Selection(Set<RowExpr> declared, List<RowExpr> others, Division own, Division ofJob) {}
+record SelectedRows(Set<RowExpr> declared, List<RowExpr> others, Division own, Division ofJob) {}

@@ -15,7 +15,7 @@ import org.larkspur.gate.Rules;
  * @param cuts where a number's declared segments begin
  * @param asked edges to be judged besides those that the rows suggest
  */
-record Subject(
+record GroupedVariable(
         Division division,
         Cohort rows,
         Rules rules,
@@ -26,12 +26,12 @@ record Subject(
         List<Double> cuts,
         List<Double> asked) {
 
-    Subject withoutClasses() {
-        return new Subject(division, rows, rules, isGuarded, CountedClasses.NONE, variable, codes, cuts, asked);
+    GroupedVariable withoutClasses() {
+        return new GroupedVariable(division, rows, rules, isGuarded, CountedClasses.NONE, variable, codes, cuts, asked);
     }
 
-    Subject asking(List<Double> edges) {
-        return new Subject(division, rows, rules, isGuarded, classes, variable, codes, cuts, edges);
+    GroupedVariable asking(List<Double> edges) {
+        return new GroupedVariable(division, rows, rules, isGuarded, classes, variable, codes, cuts, edges);
     }
 
     /** Equal for the subjects that one survey can count. */

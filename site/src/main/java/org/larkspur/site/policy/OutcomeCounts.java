@@ -32,7 +32,7 @@ import org.larkspur.site.store.Snapshot;
  * events, or every cell its non-events, in a union of one stored column's groups or in the whole cohort. Any other sum of the outcome
  * goes to the scan and the gate.
  */
-final class Outcomes {
+final class OutcomeCounts {
     /** The outcome's values, by their positions among the rows that a fragment is tried on. */
     private static final double[] VALUES = {1, 0, Double.NaN};
 
@@ -45,7 +45,7 @@ final class Outcomes {
     private final CheckedRows site;
     private final Snapshot snapshot;
 
-    Outcomes(CheckedRows site) {
+    OutcomeCounts(CheckedRows site) {
         this.site = site;
         this.snapshot = site.snapshot();
     }
@@ -63,7 +63,7 @@ final class Outcomes {
                 });
     }
 
-    CountedClasses.Outcome of(StoredColumn outcome, Selection rows) {
+    CountedClasses.Outcome of(StoredColumn outcome, SelectedRows rows) {
         List<StoredColumn> others = site.segments().columnsBeside(outcome.dataset()).stream()
                 .filter(column -> !column.equals(outcome))
                 .toList();
@@ -88,7 +88,7 @@ final class Outcomes {
                                 .site())) {
             return Optional.empty();
         }
-        Selection rows = site.divisions().of(fragment);
+        SelectedRows rows = site.divisions().of(fragment);
         Set<StoredColumn> ofFilters = storedBeneath(rows.others());
         List<StoredColumn> declared = Stream.concat(ofFilters.stream(), storedBeneath(fragment.operands()).stream())
                 .filter(this::isOutcome)
@@ -123,7 +123,7 @@ final class Outcomes {
     }
 
     /** A term then changes only at its constants, so that a few values show what it is in every row. */
-    private boolean onlyTestsNumbers(Fragment fragment, Selection rows, StoredColumn outcome) {
+    private boolean onlyTestsNumbers(Fragment fragment, SelectedRows rows, StoredColumn outcome) {
         Predicate<RecipeColumn> isNumber = step -> step.stored()
                 .filter(column -> !column.equals(outcome) && !column.hasLevelsIn(snapshot))
                 .isPresent();
@@ -144,7 +144,7 @@ final class Outcomes {
     }
 
     private Optional<Verdict> answerIn(
-            Division division, Fragment fragment, Selection rows, List<Cell> cells, StoredColumn outcome) {
+            Division division, Fragment fragment, SelectedRows rows, List<Cell> cells, StoredColumn outcome) {
         CountedClasses classes = new CountedClasses(List.of(), Optional.of(of(outcome, rows)));
         Map<Optional<StoredColumn>, CertifiedGroups> certified = new HashMap<>();
         cells.stream()
