@@ -15,6 +15,8 @@ Asking the scan for the narrower table would avoid the mask, but a site would th
 
 **A mistake on the way.** The judge skipped a bound's count by its spelled-out recipe, and the confirmation was applied by the fragment as sent. A count that was also kept matched the first and not the second, and left unjudged. Reading found it, and `PartRuleTest` has it.
 
+A second one: a masked exchange takes the verdict on its own side as its proof. A declared outcome's total would have passed for that, and a table with a column withheld was refused later for the wrong reason. Such a step now gets neither.
+
 **A refused fragment no longer keeps its values.** A later recall is told that they are forgotten, as after the gate's refusals.
 
 ## Fills, and sums of columns (X16)

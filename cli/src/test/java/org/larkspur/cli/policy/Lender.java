@@ -123,7 +123,8 @@ final class Lender implements AutoCloseable {
                 store.current(),
                 threshold,
                 work,
-                0);
+                0,
+                false);
         List<Answer> answers = rule
                 .answer(
                         step,

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -229,10 +230,10 @@ final class Attempts {
     /**
      * Checks everything afresh: the policy may have changed, and the attempt may have been opened before a restart.
      *
-     * @param leastThreshold binds the step if it is above the policy's
+     * @param ofExchange the threshold of the masked exchange that the step is one side of. It binds if it is above the policy's
      */
     synchronized Outcome<Running> step(
-            long term, Purpose purpose, JobScript script, DecodedWork request, int leastThreshold) {
+            long term, Purpose purpose, JobScript script, DecodedWork request, OptionalInt ofExchange) {
         if (!leads(term)) {
             return new Fenced<>();
         }
@@ -264,16 +265,22 @@ final class Attempts {
                 lease.script(),
                 lease.snapshot(),
                 lease.reading(request.datasets()),
-                Math.max(terms.threshold(), leastThreshold),
+                Math.max(terms.threshold(), ofExchange.orElse(0)),
                 policy.approvals());
         Optional<Refusal> objection = permit.objection();
         return objection.isPresent()
                 ? new Refused<>(objection.get())
-                : serve(lease, purpose, request.payingFor(permit.probesFor(request.work())), permit);
+                : serve(
+                        lease,
+                        purpose,
+                        request.payingFor(permit.probesFor(request.work())),
+                        permit,
+                        ofExchange.isPresent());
     }
 
     /** From the lease's last verdicts if the step is asked again, and otherwise once there is room for it. */
-    private Outcome<Running> serve(Lease lease, Purpose purpose, DecodedWork request, Permit permit) {
+    private Outcome<Running> serve(
+            Lease lease, Purpose purpose, DecodedWork request, Permit permit, boolean isOfExchange) {
         AttemptId attempt = purpose.stamp().attempt();
         lease.noteStep(
                 purpose.stamp().step(),
@@ -285,8 +292,8 @@ final class Attempts {
             // The filters within a kept value were judged only as it was made.
             discard(attempt);
         }
-        Lease.Question question =
-                new Lease.Question(purpose.stamp().step(), permit.threshold(), permit.approvals(), request.lineages());
+        Lease.Question question = new Lease.Question(
+                purpose.stamp().step(), permit.threshold(), permit.approvals(), request.lineages(), isOfExchange);
         Optional<CompletableFuture<List<Verdict>>> known = lease.verdictsOn(question);
         if (known.isPresent()) {
             return new Granted<>(lease, new Running(permit, known.get()));
@@ -413,7 +420,8 @@ final class Attempts {
                     reading.snapshot(),
                     question.threshold(),
                     screening.admitted(),
-                    screening.probes().size());
+                    screening.probes().size(),
+                    question.isOfExchange());
             KeptValues kept = evaluator.keptBy(attempt);
             verdicts = screening.completed(
                     partRule.answer(step, admitted -> scan(step, admitted, request.planBytes(), lease, kept)),

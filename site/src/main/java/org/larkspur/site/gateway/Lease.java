@@ -20,7 +20,7 @@ import org.larkspur.site.store.Snapshot;
 /** One attempt's claim on this site: a pinned version, and whatever the scan keeps for it. */
 final class Lease {
     /** What determines a step's verdicts, given the lease's version. */
-    record Question(long step, int threshold, Approvals approvals, List<Lineage> fragments) {}
+    record Question(long step, int threshold, Approvals approvals, List<Lineage> fragments, boolean isOfExchange) {}
 
     private record Evaluation(Question question, CompletableFuture<List<Verdict>> verdicts, long bytes) {}
 

@@ -2,6 +2,7 @@ package org.larkspur.site.gateway;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import org.larkspur.algebra.fragment.Refusal;
@@ -88,7 +89,7 @@ final class Steps {
                                     purpose,
                                     scriptOf(step),
                                     decoded.get(),
-                                    step.getDeal().getThreshold()),
+                                    OptionalInt.of(step.getDeal().getThreshold())),
                             purpose)
                     .ifPresent(grant -> masked.start(
                             step.getDeal(), purpose.under(grant.lease().policy()), work, grant.lease(), grant.value()));
@@ -100,7 +101,7 @@ final class Steps {
     private void evaluate(Wire.Step step, Purpose purpose, DecodedWork work) {
         boolean inFull = step.getInFull();
         List<Wire.Reuse> reuses = step.getReusesList();
-        refusals.granted(attempts.step(step.getTerm(), purpose, scriptOf(step), work, 0), purpose)
+        refusals.granted(attempts.step(step.getTerm(), purpose, scriptOf(step), work, OptionalInt.empty()), purpose)
                 .ifPresent(grant -> grant.value()
                         .verdicts()
                         .thenAccept(verdicts -> {

@@ -15,7 +15,7 @@ final class Admissions {
     private final Snapshot snapshot;
     private final Lineage terms;
 
-    /** @param call names a procedure with its arguments. An approved script's sums are judged alike in every job */
+    /** @param call names all else that a ruling depends on, such as a procedure's arguments */
     Admissions(PolicyChecks checks, Snapshot snapshot, Segments segments, String call, Rules rules) {
         this.checks = checks;
         this.snapshot = snapshot;

@@ -240,7 +240,7 @@ final class OutcomeCounts {
 
     private static double[] constantsIn(List<RowExpr> recipes) {
         return DoubleStream.concat(
-                        DoubleStream.of(0),
+                        DoubleStream.of(0, 1),
                         RowExpr.inputsFirst(recipes).stream()
                                 .flatMapToDouble(step -> step.op() instanceof RowOp.Constant(Matrix row)
                                         ? DoubleStream.of(row.values())

@@ -22,6 +22,7 @@ import org.larkspur.site.store.Snapshot;
 public final class PartRule {
     /**
      * @param probes so many of the work's first fragments are the site's own, and never leave
+     * @param isOfExchange its verdict then vouches for one side of a masked exchange, so a sum must pass whole and by the strict rules
      * @param snapshot must stay pinned until the verdicts are there
      */
     public record Step(
@@ -32,7 +33,8 @@ public final class PartRule {
             Snapshot snapshot,
             int threshold,
             Work work,
-            int probes) {}
+            int probes,
+            boolean isOfExchange) {}
 
     private final Evaluator evaluator;
     private final PolicyChecks checks;

@@ -110,8 +110,9 @@ final class StepChecks {
 
     /** @param rows the step's snapshot, or the same with one lender's ranges alone */
     private CompletableFuture<?> checkAgainst(Snapshot rows) {
-        Admissions known = new Admissions(
-                checks, rows, segments, isApprovedScript() ? "" : step.script().name(), rulesOf(rows));
+        String kindOfStep =
+                step.isOfExchange() + (isApprovedScript() ? "" : step.script().name());
+        Admissions known = new Admissions(checks, rows, segments, kindOfStep, rulesOf(rows));
         SortedMap<Integer, Fragment> open = new TreeMap<>();
         judged.forEach((i, fragment) -> {
             boolean concerns = rows.version().equals(step.snapshot().version())
@@ -174,7 +175,8 @@ final class StepChecks {
                 if (fragment instanceof Fragment.Groups asked) {
                     lists.answer(asked).ifPresent(ruling -> found.put(i, ruling));
                 } else {
-                    Optional<Verdict> count = hasRangeCheck(i) ? Optional.empty() : outcomes.answer(fragment);
+                    Optional<Verdict> count =
+                            step.isOfExchange() || hasRangeCheck(i) ? Optional.empty() : outcomes.answer(fragment);
                     count.ifPresentOrElse(
                             own -> found.put(i, unlessRefused(own, fragment, judge)), () -> sums.put(i, fragment));
                 }
@@ -182,8 +184,8 @@ final class StepChecks {
                 found.put(i, Ruling.refusing(denial.refusal));
             }
         });
-        Iterator<Ruling> ofSums =
-                SumRulings.on(List.copyOf(sums.values()), judge).iterator();
+        Iterator<Ruling> ofSums = SumRulings.on(List.copyOf(sums.values()), judge, !step.isOfExchange())
+                .iterator();
         sums.keySet().forEach(i -> found.put(i, ofSums.next()));
         return found;
     }

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -19,7 +20,7 @@ import org.larkspur.algebra.rows.RowExpr;
 final class SumRulings {
     private SumRulings() {}
 
-    static List<Ruling> on(List<Fragment> sums, PartJudge judge) {
+    static List<Ruling> on(List<Fragment> sums, PartJudge judge, boolean mayWithhold) {
         List<Ruling> rulings = new ArrayList<>(Collections.nCopies(sums.size(), Ruling.WHOLE));
         List<Integer> open = IntStream.range(0, sums.size()).boxed().collect(Collectors.toCollection(ArrayList::new));
         while (!open.isEmpty()) {
@@ -30,7 +31,10 @@ final class SumRulings {
             open.removeIf(i -> {
                 List<Objection> objections = found.next();
                 if (!objections.isEmpty()) {
-                    rulings.set(i, after(objections, (Ruling.Admitted) rulings.get(i), sums.get(i)));
+                    Ruling.Admitted before = (Ruling.Admitted) rulings.get(i);
+                    Optional<Ruling> less = mayWithhold ? narrowed(before, objections, sums.get(i)) : Optional.empty();
+                    rulings.set(
+                            i, less.orElse(Ruling.refusing(objections.getFirst().refusal())));
                 }
                 return objections.isEmpty() || rulings.get(i) instanceof Ruling.Decided;
             });
@@ -46,7 +50,7 @@ final class SumRulings {
         }
     }
 
-    private static Ruling after(List<Objection> objections, Ruling.Admitted before, Fragment sum) {
+    private static Optional<Ruling> narrowed(Ruling.Admitted before, List<Objection> objections, Fragment sum) {
         if (sum instanceof Fragment.Moments table) {
             Set<StoredColumn> blamed = objections.stream()
                     .flatMap(objection -> objection.column().stream())
@@ -56,10 +60,10 @@ final class SumRulings {
             if (!less.equals(before)
                     && less.left().cardinality() < table.left().cols()
                     && less.right().cardinality() < table.right().cols()) {
-                return less;
+                return Optional.of(less);
             }
         }
-        return Ruling.refusing(objections.getFirst().refusal());
+        return Optional.empty();
     }
 
     private static BitSet reading(Set<StoredColumn> columns, RowExpr side) {

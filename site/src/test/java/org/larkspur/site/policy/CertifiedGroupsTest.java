@@ -177,6 +177,8 @@ class CertifiedGroupsTest {
         assertThat(((Cells) site.sum(site.column("bad")).answer()).values().values())
                 .containsExactly(
                         book.values().stream().mapToDouble(row -> row[BAD]).sum());
+        site.isOfExchange = true;
+        assertThat(site.sum(site.column("bad")).answer()).isEqualTo(Refusal.FEW_NEW_ROWS);
     }
 
     @Test

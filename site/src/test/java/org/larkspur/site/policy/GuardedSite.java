@@ -37,6 +37,8 @@ final class GuardedSite implements AutoCloseable {
     /** The fragments that have been given to the scan. */
     final List<Fragment> scanned = new CopyOnWriteArrayList<>();
 
+    boolean isOfExchange;
+
     private final Path root;
     private final List<String> columns;
     private final PolicyFile policy;
@@ -116,8 +118,8 @@ final class GuardedSite implements AutoCloseable {
         AttemptId attempt = new AttemptId(new JobId("job"), 1);
         AnalystId ann = new AnalystId("ann");
         int threshold = policy.current().threshold();
-        PartRule.Step step =
-                new PartRule.Step(attempt, ann, script, policy.approvals(), store.current(), threshold, work, 0);
+        PartRule.Step step = new PartRule.Step(
+                attempt, ann, script, policy.approvals(), store.current(), threshold, work, 0, isOfExchange);
         return rule.answer(step, admitted -> {
                     scanned.addAll(admitted.fragments());
                     return evaluator.evaluate(attempt, ann, step.snapshot(), threshold, admitted);

@@ -133,6 +133,9 @@ class PartRuleTest {
         for (int cell = 0; cell < 25; cell++) {
             assertThat(Double.isNaN(cells.values()[cell])).isEqualTo(cell / 5 == SHORT || cell % 5 == SHORT);
         }
+        site.isOfExchange = true;
+        assertRefused(
+                site.ask(new Fragment.Moments(Cohort.allOf(LOANS), loans, loans, RowExpr.ONE)), Refusal.FEW_NEW_ROWS);
     }
 
     @Test

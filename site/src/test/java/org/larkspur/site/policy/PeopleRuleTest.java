@@ -145,7 +145,8 @@ class PeopleRuleTest {
                     rows,
                     50,
                     work,
-                    0);
+                    0,
+                    false);
             return new PartRule(evaluator, new PolicyChecks(evaluator.workMemory()), CertificateFiles.in(store))
                     .answer(step, admitted -> evaluator.evaluate(step.attempt(), step.analyst(), rows, 50, admitted))
                     .join()

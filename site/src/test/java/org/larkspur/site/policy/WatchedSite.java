@@ -92,7 +92,8 @@ final class WatchedSite implements AutoCloseable {
                 snapshot,
                 THRESHOLD,
                 new Work(List.of(fragment), Set.of()),
-                0);
+                0,
+                false);
         return rule.answer(step, _ -> CompletableFuture.completedFuture(gated)).thenApply(List::getFirst);
     }
 
