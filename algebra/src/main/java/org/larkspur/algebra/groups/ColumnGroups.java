@@ -10,7 +10,7 @@ import java.util.List;
  * @param fill the only number with which a few gaps may be filled. It is NaN where any will do, and where the sites disagree
  * @param summable whether the column and its square may be summed, once its gaps are filled
  */
-public record ColumnGroups(List<Piece> pieces, Gaps gaps, double fill, boolean summable) {
+public record ColumnGroups(List<GroupPiece> pieces, Gaps gaps, double fill, boolean summable) {
     /** How many cells are missing. Of several sites, the last of their constants holds. */
     public enum Gaps {
         NONE,
@@ -21,7 +21,7 @@ public record ColumnGroups(List<Piece> pieces, Gaps gaps, double fill, boolean s
 
     public ColumnGroups {
         pieces = pieces.stream()
-                .sorted(Comparator.comparingDouble(Piece::floor).thenComparingDouble(Piece::high))
+                .sorted(Comparator.comparingDouble(GroupPiece::floor).thenComparingDouble(GroupPiece::high))
                 .toList();
     }
 }

@@ -16,7 +16,7 @@ import org.larkspur.algebra.fragment.Fragment;
  */
 final class CommonGroups {
     /** Every site's pieces in the order of their values, with a number of its own for each site's group. */
-    private final List<Piece> pieces = new ArrayList<>();
+    private final List<GroupPiece> pieces = new ArrayList<>();
     /** Each group points to one that it has joined, or to itself. */
     private final int[] joined;
 
@@ -24,20 +24,20 @@ final class CommonGroups {
         int groups = 0;
         for (ColumnGroups site : sites) {
             Map<Integer, Integer> own = new HashMap<>();
-            for (Piece piece : site.pieces()) {
+            for (GroupPiece piece : site.pieces()) {
                 own.putIfAbsent(piece.group(), groups + own.size());
                 pieces.add(piece.in(own.get(piece.group())));
             }
             groups += own.size();
         }
-        pieces.sort(Comparator.comparingDouble(Piece::floor).thenComparingDouble(Piece::high));
+        pieces.sort(Comparator.comparingDouble(GroupPiece::floor).thenComparingDouble(GroupPiece::high));
         joined = IntStream.range(0, groups).toArray();
     }
 
     /** Each group of a number has one piece of values at most. Levels need not be neighbours. */
     static ColumnGroups of(List<ColumnGroups> sites, boolean areLevels) {
         CommonGroups common = new CommonGroups(sites);
-        List<Piece> apart = common.withOverlapsJoined();
+        List<GroupPiece> apart = common.withOverlapsJoined();
         double[] fills = sites.stream()
                 .mapToDouble(ColumnGroups::fill)
                 .filter(fill -> !Double.isNaN(fill))
@@ -58,9 +58,9 @@ final class CommonGroups {
                 sites.stream().allMatch(ColumnGroups::summable));
     }
 
-    private List<Piece> withOverlapsJoined() {
-        List<Piece> apart = new ArrayList<>();
-        for (Piece piece : pieces) {
+    private List<GroupPiece> withOverlapsJoined() {
+        List<GroupPiece> apart = new ArrayList<>();
+        for (GroupPiece piece : pieces) {
             if (!apart.isEmpty() && overlap(apart.getLast(), piece)) {
                 apart.add(union(apart.removeLast(), piece));
             } else {
@@ -70,34 +70,35 @@ final class CommonGroups {
         return apart;
     }
 
-    private static boolean overlap(Piece first, Piece second) {
+    private static boolean overlap(GroupPiece first, GroupPiece second) {
         return first.isGaps() || second.floor() < first.high() || second.floor() == Double.NEGATIVE_INFINITY;
     }
 
     /** Joins each group's pieces with all that lie between them, and then neighbours until the list is short enough. */
-    private List<Piece> asIntervals(List<Piece> apart) {
-        List<Piece> numbers = apart.stream().filter(piece -> !piece.isGaps()).toList();
+    private List<GroupPiece> asIntervals(List<GroupPiece> apart) {
+        List<GroupPiece> numbers =
+                apart.stream().filter(piece -> !piece.isGaps()).toList();
         Map<Integer, Integer> lastOf = new HashMap<>();
         IntStream.range(0, numbers.size()).forEach(at -> lastOf.put(rootOf(numbers.get(at)), at));
         int[] reach =
                 numbers.stream().mapToInt(piece -> lastOf.get(rootOf(piece))).toArray();
         int together = Math.ceilDiv(Math.max(1, numbers.size()), Fragment.Groups.MOST_INTERVALS);
-        List<Piece> intervals = new ArrayList<>();
+        List<GroupPiece> intervals = new ArrayList<>();
         for (int at = 0, end = -1; at < numbers.size(); at++) {
             boolean continues = at <= end || at % together != 0;
             intervals.add(continues ? union(intervals.removeLast(), numbers.get(at)) : numbers.get(at));
             end = Math.max(end, reach[at]);
         }
-        apart.stream().filter(Piece::isGaps).forEach(intervals::add);
+        apart.stream().filter(GroupPiece::isGaps).forEach(intervals::add);
         return intervals;
     }
 
     /** Its mode is the one value, if any, that is the mode of a piece at each site that has rows in it. */
-    private static Piece withMode(Piece joined, List<ColumnGroups> sites) {
+    private static GroupPiece withMode(GroupPiece joined, List<ColumnGroups> sites) {
         Set<Double> modes = sites.stream()
                 .map(site -> site.pieces().stream()
                         .filter(piece -> piece.floor() >= joined.floor() && piece.high() <= joined.high())
-                        .map(Piece::mode)
+                        .map(GroupPiece::mode)
                         .collect(Collectors.toSet()))
                 .filter(own -> !own.isEmpty())
                 .reduce((some, more) -> some.stream().filter(more::contains).collect(Collectors.toSet()))
@@ -106,18 +107,18 @@ final class CommonGroups {
                 .mapToDouble(mode -> mode)
                 .filter(mode -> !Double.isNaN(mode))
                 .toArray();
-        return new Piece(joined.group(), joined.low(), joined.high(), known.length == 1 ? known[0] : Double.NaN);
+        return new GroupPiece(joined.group(), joined.low(), joined.high(), known.length == 1 ? known[0] : Double.NaN);
     }
 
-    private Piece union(Piece first, Piece second) {
+    private GroupPiece union(GroupPiece first, GroupPiece second) {
         joined[rootOf(second)] = rootOf(first);
         if (first.isGaps() || (first.low() == second.low() && first.high() == second.high() && first.isOneValue())) {
             return first;
         }
-        return new Piece(first.group(), first.floor(), Math.max(first.high(), second.high()), Double.NaN);
+        return new GroupPiece(first.group(), first.floor(), Math.max(first.high(), second.high()), Double.NaN);
     }
 
-    private int rootOf(Piece piece) {
+    private int rootOf(GroupPiece piece) {
         int group = piece.group();
         while (joined[group] != group) {
             joined[group] = joined[joined[group]];
@@ -126,7 +127,7 @@ final class CommonGroups {
         return group;
     }
 
-    private List<Piece> renumbered(List<Piece> some) {
+    private List<GroupPiece> renumbered(List<GroupPiece> some) {
         Map<Integer, Integer> numbers = new HashMap<>();
         some.forEach(piece -> numbers.putIfAbsent(rootOf(piece), numbers.size()));
         return some.stream().map(piece -> piece.in(numbers.get(rootOf(piece)))).toList();

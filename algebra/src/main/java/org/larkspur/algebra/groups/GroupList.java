@@ -30,9 +30,9 @@ public record GroupList(List<ColumnGroups> byColumn) {
     }
 
     private static ColumnGroups columnAt(Matrix cells, int first, int lines) {
-        List<Piece> pieces = IntStream.range(first + 1, first + lines)
+        List<GroupPiece> pieces = IntStream.range(first + 1, first + lines)
                 .filter(line -> cells.get(line, 0) != 0)
-                .mapToObj(line -> new Piece(
+                .mapToObj(line -> new GroupPiece(
                         (int) cells.get(line, 0) - 1, cells.get(line, 1), cells.get(line, 2), cells.get(line, 3)))
                 .toList();
         ColumnGroups.Gaps[] kinds = ColumnGroups.Gaps.values();
@@ -62,7 +62,7 @@ public record GroupList(List<ColumnGroups> byColumn) {
     }
 
     private static List<double[]> linesOf(ColumnGroups column, Fragment.Groups asked) {
-        List<Piece> pieces = asked.use() == Fragment.Groups.Use.FACTS ? List.of() : column.pieces();
+        List<GroupPiece> pieces = asked.use() == Fragment.Groups.Use.FACTS ? List.of() : column.pieces();
         if (pieces.size() > asked.mostPieces()) {
             throw new IllegalArgumentException("too many pieces");
         }
@@ -70,7 +70,7 @@ public record GroupList(List<ColumnGroups> byColumn) {
         List<double[]> lines = new ArrayList<>();
         lines.add(new double[] {column.summable() ? 1 : 0, gaps, column.fill(), 0, 0, 0});
         for (int at = 0; at < pieces.size(); at++) {
-            Piece piece = pieces.get(at);
+            GroupPiece piece = pieces.get(at);
             boolean isTop = at + 1 == pieces.size() || pieces.get(at + 1).isGaps();
             double edge =
                     isTop || asked.levels() > 0 ? Double.POSITIVE_INFINITY : edgeBetween(piece, pieces.get(at + 1));
@@ -79,7 +79,7 @@ public record GroupList(List<ColumnGroups> byColumn) {
         return lines;
     }
 
-    private static double edgeBetween(Piece below, Piece above) {
+    private static double edgeBetween(GroupPiece below, GroupPiece above) {
         double top = above.isOneValue() ? above.low() : Math.nextUp(above.low());
         double edge = RoundNumbers.between(Math.nextDown(below.high()), top);
         return Double.isNaN(edge) ? Math.max(below.high(), -Double.MAX_VALUE) : edge + 0.0;

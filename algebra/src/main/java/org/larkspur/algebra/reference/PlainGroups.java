@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.groups.ColumnGroups;
-import org.larkspur.algebra.groups.Piece;
+import org.larkspur.algebra.groups.GroupPiece;
 import org.larkspur.algebra.groups.RoundNumbers;
 
 /** Finds a column's groups from all its values in memory. Each has enough rows, and none or enough of each counted class. */
@@ -75,7 +75,7 @@ public final class PlainGroups {
                 && Arrays.stream(sorted, 0, present).allMatch(Double::isFinite);
     }
 
-    private List<Piece> intervals() {
+    private List<GroupPiece> intervals() {
         boolean gapsApart = present == 0 || (isGroup(present, sorted.length) && isGroup(0, present));
         int end = gapsApart ? present : sorted.length;
         NavigableSet<Integer> cuts = new TreeSet<>(List.of(0, end));
@@ -103,15 +103,15 @@ public final class PlainGroups {
             open.add(new Range(range.from, at, range.low, edge));
             open.add(new Range(at, range.to, edge, range.high));
         }
-        List<Piece> pieces = new ArrayList<>();
+        List<GroupPiece> pieces = new ArrayList<>();
         for (int from : cuts.headSet(end)) {
             Range last = leaves.lowerEntry(cuts.higher(from)).getValue();
             Range first = leaves.get(from);
             double low = first == last || first.low < first.high ? first.low : Math.nextDown(first.low);
-            pieces.add(new Piece(pieces.size(), low, last.high, modeOf(new Range(from, last.to, low, last.high))));
+            pieces.add(new GroupPiece(pieces.size(), low, last.high, modeOf(new Range(from, last.to, low, last.high))));
         }
         if (present < sorted.length) {
-            pieces.add(Piece.gaps(gapsApart ? pieces.size() : pieces.size() - 1));
+            pieces.add(GroupPiece.gaps(gapsApart ? pieces.size() : pieces.size() - 1));
         }
         return pieces;
     }
@@ -147,7 +147,7 @@ public final class PlainGroups {
     }
 
     /** Levels merge with their neighbours, at the edges of a fixed binary tree of their codes. The missing cells are the last. */
-    private List<Piece> levels() {
+    private List<GroupPiece> levels() {
         List<Integer> starts = new ArrayList<>();
         for (int at = 0; at < sorted.length; at = at < present ? upTo(sorted[at]) : sorted.length) {
             starts.add(at);
@@ -164,7 +164,7 @@ public final class PlainGroups {
         return starts.stream()
                 .map(at -> {
                     int group = cuts.headSet(at, true).size() - 1;
-                    return at == present ? Piece.gaps(group) : Piece.value(group, sorted[at]);
+                    return at == present ? GroupPiece.gaps(group) : GroupPiece.value(group, sorted[at]);
                 })
                 .toList();
     }

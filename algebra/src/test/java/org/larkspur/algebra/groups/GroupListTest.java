@@ -32,7 +32,7 @@ class GroupListTest {
 
     @Test
     void aLenderCostsNoEdgeWhereItHasNoRows() {
-        ColumnGroups wide = site(Piece.value(0, -7), span(1, 200, 500), span(2, 500, 700), span(3, 700, 1000));
+        ColumnGroups wide = site(GroupPiece.value(0, -7), span(1, 200, 500), span(2, 500, 700), span(3, 700, 1000));
 
         assertThat(edgesOf(wide, site(span(0, 500, 1000)))).containsExactly(0, 500);
         assertThat(edgesOf(wide, site(span(0, 2000, 5000)))).containsExactly(0, 500, 700, 2000);
@@ -40,27 +40,28 @@ class GroupListTest {
 
     @Test
     void aFewGapsBringAllGapsIntoTheirBinAndJoinWhatLiesBetweenTwoSuchBins() {
-        ColumnGroups many = site(span(0, 0, 1), span(1, 1, 2), span(2, 2, 3), span(3, 3, 4), Piece.gaps(4));
-        ColumnGroups low = site(span(0, 0, 1), Piece.gaps(0));
+        ColumnGroups many = site(span(0, 0, 1), span(1, 1, 2), span(2, 2, 3), span(3, 3, 4), GroupPiece.gaps(4));
+        ColumnGroups low = site(span(0, 0, 1), GroupPiece.gaps(0));
 
-        assertThat(common(0, many, low).pieces().getLast()).isEqualTo(Piece.gaps(0));
+        assertThat(common(0, many, low).pieces().getLast()).isEqualTo(GroupPiece.gaps(0));
         assertThat(edgesOf(many, low)).containsExactly(1, 2, 3);
-        assertThat(edgesOf(many, low, site(span(0, 2, 3), Piece.gaps(0)))).containsExactly(3);
+        assertThat(edgesOf(many, low, site(span(0, 2, 3), GroupPiece.gaps(0)))).containsExactly(3);
     }
 
     @Test
     void levelsJoinThroughEachLendersPoolAndNeedNotBeNeighbours() {
-        ColumnGroups first = site(Piece.value(0, 1), Piece.value(1, 2), Piece.value(0, 3));
-        ColumnGroups second = site(Piece.value(0, 2), Piece.value(1, 3), Piece.value(1, 4));
+        ColumnGroups first = site(GroupPiece.value(0, 1), GroupPiece.value(1, 2), GroupPiece.value(0, 3));
+        ColumnGroups second = site(GroupPiece.value(0, 2), GroupPiece.value(1, 3), GroupPiece.value(1, 4));
 
-        assertThat(common(4, first, second).pieces()).map(Piece::group).containsExactly(0, 1, 0, 0);
+        assertThat(common(4, first, second).pieces()).map(GroupPiece::group).containsExactly(0, 1, 0, 0);
     }
 
     @Test
     void aHeapStaysTheModeBesideALenderThatPartsItFromItsNeighbours() {
-        ColumnGroups fine = site(Piece.value(0, 0.98), Piece.value(1, 1));
+        ColumnGroups fine = site(GroupPiece.value(0, 0.98), GroupPiece.value(1, 1));
 
-        assertThat(common(0, fine, site(new Piece(0, 0.95, 1, 1))).pieces()).containsExactly(new Piece(0, 0.95, 1, 1));
+        assertThat(common(0, fine, site(new GroupPiece(0, 0.95, 1, 1))).pieces())
+                .containsExactly(new GroupPiece(0, 0.95, 1, 1));
         assertThat(common(0, fine, site(span(0, 0.95, 1))).pieces()).containsExactly(span(0, 0.95, 1));
     }
 
@@ -68,7 +69,7 @@ class GroupListTest {
     void minusInfinityLiesInAPieceThatHasNoLowerEnd() {
         double lowest = Double.NEGATIVE_INFINITY;
 
-        assertThat(edgesOf(site(Piece.value(0, lowest), span(1, 0, 5)), site(span(0, lowest, 5))))
+        assertThat(edgesOf(site(GroupPiece.value(0, lowest), span(1, 0, 5)), site(span(0, lowest, 5))))
                 .isEmpty();
     }
 
@@ -86,8 +87,8 @@ class GroupListTest {
     void lendersWithRangesOfTheirOwnStillFitOneList() {
         ColumnGroups[] sites = IntStream.range(0, 5)
                 .mapToObj(site -> site(IntStream.range(0, 200)
-                        .mapToObj(at -> Piece.value(at, 200 * site + at))
-                        .toArray(Piece[]::new)))
+                        .mapToObj(at -> GroupPiece.value(at, 200 * site + at))
+                        .toArray(GroupPiece[]::new)))
                 .toArray(ColumnGroups[]::new);
 
         assertThat(edgesOf(sites)).hasSize(249);
@@ -130,11 +131,11 @@ class GroupListTest {
                 .toArray();
     }
 
-    private static Piece span(int group, double low, double high) {
-        return new Piece(group, low, high, NONE);
+    private static GroupPiece span(int group, double low, double high) {
+        return new GroupPiece(group, low, high, NONE);
     }
 
-    private static ColumnGroups site(Piece... pieces) {
+    private static ColumnGroups site(GroupPiece... pieces) {
         return new ColumnGroups(List.of(pieces), Gaps.NONE, NONE, true);
     }
 

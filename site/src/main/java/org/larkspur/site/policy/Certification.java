@@ -24,7 +24,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.groups.ColumnGroups;
-import org.larkspur.algebra.groups.Piece;
+import org.larkspur.algebra.groups.GroupPiece;
 import org.larkspur.gate.OutcomeRules;
 import org.larkspur.site.policy.CertifiedGroups.Pool;
 import org.larkspur.site.policy.CertifiedGroups.Stretch;
@@ -130,13 +130,13 @@ final class Certification {
     }
 
     /** Its ends are edges, or values that enough rows share. */
-    private List<Piece> binOf(int from, int to, Set<Integer> edges) {
-        List<Piece> pieces = new ArrayList<>();
+    private List<GroupPiece> binOf(int from, int to, Set<Integer> edges) {
+        List<GroupPiece> pieces = new ArrayList<>();
         int[] held = IntStream.range(from, Math.min(to, grid.gapsCell()))
                 .filter(cell -> rowsIn(cell, cell + 1) > 0)
                 .toArray();
         if (held.length == 1 && isCommon(held[0])) {
-            pieces.add(Piece.value(0, grid.bounds()[held[0]]));
+            pieces.add(GroupPiece.value(0, grid.bounds()[held[0]]));
         } else if (held.length > 0) {
             int first = held[0];
             int end = held[held.length - 1] + 1;
@@ -148,10 +148,11 @@ final class Certification {
             }
             int mode = commonestIn(from, to);
             boolean hasMode = mode >= 0 && 2 * rowsIn(mode, mode + 1) > rowsIn(first, end);
-            pieces.add(new Piece(0, boundBefore(first), boundBefore(end), hasMode ? grid.bounds()[mode] : Double.NaN));
+            pieces.add(new GroupPiece(
+                    0, boundBefore(first), boundBefore(end), hasMode ? grid.bounds()[mode] : Double.NaN));
         }
         if (to > grid.gapsCell() && rowsIn(grid.gapsCell(), to) > 0) {
-            pieces.add(Piece.gaps(0));
+            pieces.add(GroupPiece.gaps(0));
         }
         return pieces;
     }
@@ -211,12 +212,13 @@ final class Certification {
         List<CertifiedGroup> groups = moved.groupsBetween(
                 made,
                 (from, to) -> IntStream.range(from, Math.min(to, order.length))
-                        .mapToObj(at -> order[at] == codes.gaps() ? Piece.gaps(0) : Piece.value(0, order[at]))
+                        .mapToObj(at -> order[at] == codes.gaps() ? GroupPiece.gaps(0) : GroupPiece.value(0, order[at]))
                         .toList());
         return certified(groups, made, () -> 0, List.of(), pools);
     }
 
-    private List<CertifiedGroup> groupsBetween(List<Cut> made, BiFunction<Integer, Integer, List<Piece>> piecesOf) {
+    private List<CertifiedGroup> groupsBetween(
+            List<Cut> made, BiFunction<Integer, Integer, List<GroupPiece>> piecesOf) {
         NavigableMap<Integer, Integer> ranks = new TreeMap<>(Map.of(0, -1));
         IntStream.range(0, made.size()).forEach(rank -> ranks.put(made.get(rank).cell(), rank));
         List<CertifiedGroup> groups = new ArrayList<>();

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
-import org.larkspur.algebra.groups.Piece;
+import org.larkspur.algebra.groups.GroupPiece;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.OutcomeRules;
 
@@ -16,15 +16,16 @@ import org.larkspur.gate.OutcomeRules;
  * @param rank how many cuts were made before the one at which it begins
  * @param outcome in the cohort, if one is counted
  */
-record CertifiedGroup(List<Piece> pieces, long rows, long ofMode, int rank, OutcomeRules.Count outcome) {
+record CertifiedGroup(List<GroupPiece> pieces, long rows, long ofMode, int rank, OutcomeRules.Count outcome) {
     CertifiedGroup joinedWith(CertifiedGroup next, boolean areLevels) {
-        List<Piece> both = new ArrayList<>(pieces);
+        List<GroupPiece> both = new ArrayList<>(pieces);
         both.addAll(next.pieces);
         long all = rows + next.rows;
         long most = Math.max(ofMode, next.ofMode);
         if (!areLevels && !both.get(1).isGaps()) {
             double mode = 2 * most > all ? both.get(most == ofMode ? 0 : 1).mode() : Double.NaN;
-            both.set(0, new Piece(0, both.getFirst().floor(), both.remove(1).high(), mode));
+            both.set(
+                    0, new GroupPiece(0, both.getFirst().floor(), both.remove(1).high(), mode));
         }
         return new CertifiedGroup(
                 both,

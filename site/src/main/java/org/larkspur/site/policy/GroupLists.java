@@ -19,7 +19,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.groups.ColumnGroups;
 import org.larkspur.algebra.groups.GroupList;
-import org.larkspur.algebra.groups.Piece;
+import org.larkspur.algebra.groups.GroupPiece;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.policy.PartJudge.Purpose;
 
@@ -82,7 +82,7 @@ final class GroupLists {
                 joinRefused(groups, subjects.get(col), asked);
             }
             groups.forEach(group -> rows.add(group.rows()));
-            List<Piece> pieces = IntStream.range(0, groups.size())
+            List<GroupPiece> pieces = IntStream.range(0, groups.size())
                     .boxed()
                     .flatMap(at -> groups.get(at).pieces().stream().map(piece -> piece.in(at)))
                     .toList();

@@ -19,7 +19,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.groups.Piece;
+import org.larkspur.algebra.groups.GroupPiece;
 import org.larkspur.algebra.reference.PlainEvaluator;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
@@ -225,7 +225,7 @@ final class OutcomeCounts {
         List<Point> points = new ArrayList<>();
         for (int group = 0; group < certified.groups().size(); group++) {
             int own = group;
-            for (Piece piece : certified.groups().get(group).pieces()) {
+            for (GroupPiece piece : certified.groups().get(group).pieces()) {
                 DoubleStream inside = DoubleStream.of(constants)
                         .flatMap(value -> DoubleStream.of(Math.nextDown(value), value, Math.nextUp(value)))
                         .filter(value -> value > piece.floor() && value <= piece.high());

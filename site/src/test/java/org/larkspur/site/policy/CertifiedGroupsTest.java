@@ -29,7 +29,7 @@ import org.larkspur.algebra.fragment.Fragment.Groups.Use;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.groups.ColumnGroups;
 import org.larkspur.algebra.groups.GroupList;
-import org.larkspur.algebra.groups.Piece;
+import org.larkspur.algebra.groups.GroupPiece;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Cleared;
@@ -86,10 +86,10 @@ class CertifiedGroupsTest {
         book.subMap(300L, 340L).values().forEach(row -> row[SCORE] = 1234.56);
         open("");
 
-        List<Piece> pieces =
+        List<GroupPiece> pieces =
                 groupsOf(site.column("score"), RowExpr.ONE, Use.COUNTS).pieces();
 
-        assertThat(pieces.getFirst()).isEqualTo(Piece.value(0, -7.25));
+        assertThat(pieces.getFirst()).isEqualTo(GroupPiece.value(0, -7.25));
         assertThat(pieces.toString()).doesNotContain("1234");
     }
 
@@ -223,16 +223,16 @@ class CertifiedGroupsTest {
     private static int groupOf(double value, ColumnGroups groups) {
         return groups.pieces().stream()
                 .filter(piece -> value > piece.floor() && value <= piece.high())
-                .mapToInt(Piece::group)
+                .mapToInt(GroupPiece::group)
                 .findFirst()
                 .orElse(-1);
     }
 
     private static RowExpr binsOf(RowExpr value, ColumnGroups groups) {
-        Function<ToDoubleFunction<Piece>, RowExpr> ends = end -> RowExpr.constant(
+        Function<ToDoubleFunction<GroupPiece>, RowExpr> ends = end -> RowExpr.constant(
                 Matrix.row(groups.pieces().stream().mapToDouble(end).toArray()));
-        return value.zip(BinaryOp.GREATER, ends.apply(Piece::floor))
-                .zip(BinaryOp.AND, value.zip(BinaryOp.LESS_OR_EQUAL, ends.apply(Piece::high)));
+        return value.zip(BinaryOp.GREATER, ends.apply(GroupPiece::floor))
+                .zip(BinaryOp.AND, value.zip(BinaryOp.LESS_OR_EQUAL, ends.apply(GroupPiece::high)));
     }
 
     private RowExpr defaultsBy(ColumnGroups groups) {

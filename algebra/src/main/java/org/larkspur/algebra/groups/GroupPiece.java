@@ -7,19 +7,19 @@ package org.larkspur.algebra.groups;
  * @param group the pieces of one group are only ever counted together
  * @param mode a value that most of its rows share, or NaN
  */
-public record Piece(int group, double low, double high, double mode) {
-    public Piece {
+public record GroupPiece(int group, double low, double high, double mode) {
+    public GroupPiece {
         if (group < 0 || low > high || Double.isNaN(low) != Double.isNaN(high)) {
             throw new IllegalArgumentException("not a piece of a column");
         }
     }
 
-    public static Piece gaps(int group) {
-        return new Piece(group, Double.NaN, Double.NaN, Double.NaN);
+    public static GroupPiece gaps(int group) {
+        return new GroupPiece(group, Double.NaN, Double.NaN, Double.NaN);
     }
 
-    public static Piece value(int group, double value) {
-        return new Piece(group, value, value, value);
+    public static GroupPiece value(int group, double value) {
+        return new GroupPiece(group, value, value, value);
     }
 
     public boolean isGaps() {
@@ -35,7 +35,7 @@ public record Piece(int group, double low, double high, double mode) {
         return isOneValue() ? Math.nextDown(low) : low;
     }
 
-    public Piece in(int other) {
-        return new Piece(other, low, high, mode);
+    public GroupPiece in(int other) {
+        return new GroupPiece(other, low, high, mode);
     }
 }
