@@ -311,7 +311,7 @@ def test_stability_is_not_zero_for_want_of_bins(client):
     assert client.psi("loans", "0 * x", expected=SMALL, actual="age > 20").psi == 0
 
 
-@pytest.mark.parametrize("column, bins", [("product", 10), ("apart + 2 * (apart > 0.3) * (age >= 40)", [-5, 0])])
+@pytest.mark.parametrize("column, bins", [("product", 10), ("apart + 2 * (apart > 0.3) * (age >= 40)", [-5])])
 def test_stability_is_not_zero_for_a_shift_that_a_few_rows_keep_within_one_bin(client, column, bins):
     try:
         assert client.psi("loans", column, expected="age < 40", actual="age >= 40").psi > 0.25
