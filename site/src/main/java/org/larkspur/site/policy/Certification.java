@@ -256,7 +256,7 @@ final class Certification {
         return new CertifiedGroups(
                 groups,
                 areFew ? ColumnGroups.Gaps.FEW : hasGaps ? ColumnGroups.Gaps.MANY : ColumnGroups.Gaps.NONE,
-                areFew ? fill.getAsDouble() : Double.NaN,
+                hasGaps ? fill.getAsDouble() : Double.NaN,
                 isSummable(),
                 countsOutcome,
                 stretches,

@@ -10,7 +10,7 @@ import org.larkspur.algebra.groups.ColumnGroups;
  * What a site has certified of one variable, for one version and one way of dividing it. It holds counts, and never leaves.
  *
  * @param groups the finest in which the asked classes may be counted, in order
- * @param fill NaN unless the gaps are few
+ * @param fill the only one, should the gaps turn out few. NaN if there are none
  * @param summable as far as the variable's own distribution tells
  * @param countsOutcome whether a declared outcome may be counted in any union of the groups
  * @param stretches of a number, in order. They may be finer than the groups

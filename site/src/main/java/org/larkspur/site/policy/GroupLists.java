@@ -2,6 +2,7 @@ package org.larkspur.site.policy;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -18,6 +19,7 @@ import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.groups.ColumnGroups;
+import org.larkspur.algebra.groups.ColumnGroups.Gaps;
 import org.larkspur.algebra.groups.GroupList;
 import org.larkspur.algebra.groups.GroupPiece;
 import org.larkspur.algebra.rows.RowExpr;
@@ -51,7 +53,7 @@ final class GroupLists {
                         .get(asked.cohort().base())
                         .holding()
                         .site())) {
-            ColumnGroups none = new ColumnGroups(List.of(), ColumnGroups.Gaps.NONE, Double.NaN, true);
+            ColumnGroups none = new ColumnGroups(List.of(), Gaps.NONE, Double.NaN, true);
             return Optional.of(
                     new Ruling.Listed(asked, new GroupList(Collections.nCopies(cols, none)), OptionalLong.empty()));
         }
@@ -73,6 +75,7 @@ final class GroupLists {
         }
         List<Boolean> summable =
                 isGuarded ? passing(sumsOf(subjects, asked), Purpose.TRIAL) : Collections.nCopies(cols, true);
+        Set<Integer> fewGaps = isGuarded ? withRefusedGaps(certified, subjects, asked) : Set.of();
         List<ColumnGroups> columns = new ArrayList<>();
         LongStream.Builder rows = LongStream.builder();
         for (int col = 0; col < cols; col++) {
@@ -86,7 +89,9 @@ final class GroupLists {
                     .boxed()
                     .flatMap(at -> groups.get(at).pieces().stream().map(piece -> piece.in(at)))
                     .toList();
-            columns.add(new ColumnGroups(pieces, own.gaps(), own.fill(), own.summable() && summable.get(col)));
+            Gaps gaps = fewGaps.contains(col) ? Gaps.FEW : own.gaps();
+            double fill = gaps == Gaps.FEW ? own.fill() : Double.NaN;
+            columns.add(new ColumnGroups(pieces, gaps, fill, own.summable() && summable.get(col)));
         }
         return Optional.of(
                 new Ruling.Listed(asked, new GroupList(columns), rows.build().min()));
@@ -132,6 +137,25 @@ final class GroupLists {
                                 outcome.isEmpty() || !outcomes.countedBy(flag).equals(outcome))
                         .toList(),
                 outcome.map(column -> outcomes.of(column, rows)));
+    }
+
+    /** Two fills give the sums over a column's gaps. So gaps count as few if such a sum is refused, as when they are nearly another's. */
+    private Set<Integer> withRefusedGaps(
+            List<CertifiedGroups> certified, List<GroupedVariable> subjects, Fragment.Groups asked) {
+        List<Integer> gapped = IntStream.range(0, certified.size())
+                .filter(col -> certified.get(col).gaps() == Gaps.MANY)
+                .boxed()
+                .toList();
+        Iterator<Boolean> passed = passing(
+                        gapped.stream()
+                                .<Fragment>map(col -> new Fragment.Cross(
+                                        asked.cohort(),
+                                        subjects.get(col).variable().map(UnaryOp.IS_NAN),
+                                        ANY_TERM))
+                                .toList(),
+                        Purpose.TRIAL_FOR_JOB)
+                .iterator();
+        return gapped.stream().filter(_ -> !passed.next()).collect(Collectors.toSet());
     }
 
     /** Of each column, with its gaps filled. */

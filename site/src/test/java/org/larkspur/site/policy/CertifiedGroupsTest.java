@@ -110,6 +110,19 @@ class CertifiedGroupsTest {
     }
 
     @Test
+    void gapsThatAreNearlyAnEarlierColumnsCountAsFew() throws IOException {
+        add(4000, 0.3);
+        book.headMap(600L).values().forEach(row -> row[0] = Double.NaN);
+        book.headMap(601L).values().forEach(row -> row[SCORE] = Double.NaN);
+        open("");
+
+        assertThat(groupsOf(site.column("income"), RowExpr.ONE, Use.FACTS).gaps())
+                .isEqualTo(ColumnGroups.Gaps.MANY);
+        assertThat(groupsOf(site.column("score"), RowExpr.ONE, Use.FACTS))
+                .isEqualTo(new ColumnGroups(List.of(), ColumnGroups.Gaps.FEW, 700, true));
+    }
+
+    @Test
     void itTellsBeforehandWhichColumnsACohortMaySum() throws IOException {
         add(4000, 0.3);
         book.forEach((key, row) -> row[SCORE] = row[SHORT] == 0 && key != 1 ? row[0] : row[SCORE]);
