@@ -23,6 +23,7 @@ A second one: a masked exchange takes the verdict on its own side as its proof. 
 
 `X + gaps * means` was a sum of two varying terms, and so had no factors. Writing down other spellings showed more of the kind: `ifelse(is.nan(X), m, min(X, cap))`, the same test negated, and `X + income`, from which an analyst takes the incomes.
 A cell is now a list of terms, each with its factors, and a test of a column's own gaps is no factor beside that column. A term with a score stays opaque, or no logit could have a level with few defaults.
+At first sums of mere tests were multiplied out too. That asked for 50 rows in every pair of bins of a fit on weights of evidence, and refused its Hessian. They are opaque again.
 
 ## The tape's refusals
 

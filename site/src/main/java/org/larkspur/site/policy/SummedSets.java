@@ -289,7 +289,12 @@ final class SummedSets {
         } else if (adds && (varying.size() == 1 || !hasScore(column))) {
             List<Set<RowExpr>> terms =
                     varying.stream().flatMap(List::stream).distinct().toList();
-            return terms.size() > MOST_TERMS ? OPAQUE : withoutOwnGaps(terms);
+            // Weights of evidence add up many tests. Like a score, they give no sum over any one of them.
+            boolean onlyTests = terms.size() > 1
+                    && terms.stream()
+                            .flatMap(Set::stream)
+                            .allMatch(factor -> StoredColumn.of(factor).isEmpty());
+            return onlyTests || terms.size() > MOST_TERMS ? OPAQUE : withoutOwnGaps(terms);
         }
         List<Set<RowExpr>> first = varying.getFirst();
         boolean followsFirst = chooses

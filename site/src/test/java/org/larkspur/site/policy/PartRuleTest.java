@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.DoubleFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -136,6 +137,18 @@ class PartRuleTest {
         site.isOfExchange = true;
         assertRefused(
                 site.ask(new Fragment.Moments(Cohort.allOf(LOANS), loans, loans, RowExpr.ONE)), Refusal.FEW_NEW_ROWS);
+    }
+
+    @Test
+    void twoColumnsWeightsOfEvidenceNeedNoRowsInEachPairOfBins() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+        BiFunction<String, Integer, RowExpr> evidence = (column, edge) -> site.test(column, BinaryOp.LESS, edge)
+                .zip(BinaryOp.MULTIPLY, RowExpr.constant(0.7))
+                .zip(BinaryOp.SUBTRACT, site.test(column, BinaryOp.GREATER_OR_EQUAL, edge));
+
+        assertCleared(site.ask(new Fragment.Cross(
+                new Cohort(LOANS, List.of(isLong())), evidence.apply("debt", 25), evidence.apply("other", 2500))));
     }
 
     @Test
