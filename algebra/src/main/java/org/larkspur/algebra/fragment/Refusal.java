@@ -64,7 +64,7 @@ public enum Refusal implements Answer {
             "Leave out one side's sparse or heavy-tailed columns, merge rare categories, or widen the cohort."),
     FEW_SHARED_ROWS(
             ErrorCode.TOO_FEW_ROWS,
-            "a filter or sparse column of this masked product takes, or leaves out, too few rows of one at the other site",
+            "a filter or sparse column of this masked product takes, or leaves out, too few rows of one at the other site, or too few of its large values",
             "Merge rare categories, or choose filters that differ in at least 50 rows, or none, at every lender."),
     UNCERTIFIED_SUM(
             ErrorCode.TOO_FEW_ROWS,
@@ -118,6 +118,14 @@ public enum Refusal implements Answer {
             ErrorCode.KEY_MISMATCH,
             "the partner's dataset and a lender's are not yet linked at their latest versions",
             "The two sites link by themselves once both are up. Try again shortly, or leave the lender out of the job."),
+    RANGE_NOT_ADMITTED(
+            ErrorCode.POLICY_DENIED,
+            "a lender whose borrowers are in this linked dataset does not admit this analyst, or its own dataset",
+            "Ask that lender's owner for access, or leave the lender out of the job."),
+    FEW_RANGES(
+            ErrorCode.POLICY_DENIED,
+            "a lender's policy wants its borrowers in this linked dataset pooled with those of more lenders",
+            "Name more lenders in the job's \"sites\", or ask the lenders' owners about \"least_lenders\"."),
     LINK_REFUSED(
             ErrorCode.KEY_MISMATCH,
             "the partner's dataset cannot be linked with this lender's latest rows",
