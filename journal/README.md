@@ -1049,3 +1049,4 @@ One entry for each bug, under its id.
 - [6101](6101-the-prepared-column-in-the-scan.md) The prepared column in the scan
 - [6301](6301-perturb-the-table-and-not-the-cells.md) Perturb the table, and not the cells
 - [6302](6302-one-trip-for-each-iteration.md) One round trip for each iteration
+- [6500](6500-the-library-reads-certified-bins.md) The library reads certified bins, and no longer searches
