@@ -80,7 +80,8 @@ class _Screen:
             if each in rules:
                 self._rare_pairs |= rules[each].rare_pairs
                 self._countable &= ~rules[each].near_gaps
-                self._common_outside &= ~rules[each].thin_among(cells[~inside[first:end]])
+                outside = cells[~inside[first:end]]
+                self._common_outside &= ~rules[each].thin_among(outside) & ~rules[each].alike_among(outside)
             gaps = np.isnan(cells)
             filled = (~gaps & (cells != 0))[inside[first:end]]
             self._common &= filled.sum(axis=0) >= FEWEST_TERMS
@@ -93,9 +94,9 @@ class _Screen:
     def fitted(self, job: Job, preparation: Preparation) -> Job:
         """A mean needs the count of the gaps, and a PCA or a Hessian every cell of X'X.
 
-        With gaps as zeros, a sum over all the rows less one over the cohort gives the sum over the others.
+        A sum over all the rows less one over the cohort gives the sum over the others.
         """
-        usable = self._common & (self._common_outside if preparation.fill == "zero" else self._countable)
+        usable = self._common & self._common_outside & (self._countable | (preparation.fill == "zero"))
         whole = isinstance(job, Pca) or (isinstance(job, Newton) and job.solver == "solve")
         usable &= self._paired | (not whole)
         usable &= np.isin(np.arange(DENSE_COLUMNS), job.design.columns)

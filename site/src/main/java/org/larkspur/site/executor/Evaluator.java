@@ -126,6 +126,16 @@ public final class Evaluator implements AutoCloseable {
                 });
     }
 
+    /** What {@link #evaluate} would refuse at once, for a check that comes before it. */
+    public Optional<Verdict> objectionTo(Request request, Fragment fragment) {
+        return Inspection.of(request, fragment).objection();
+    }
+
+    /** For the site's own consumers. */
+    public Scan passes() {
+        return passes;
+    }
+
     /** Sends each fragment on its way. The plain aggregates of one cohort go together. */
     private CompletableFuture<Void> start(
             Request request,
