@@ -27,7 +27,7 @@ public final class GroupSurvey implements Shardable<Map<Stratum, long[][]>> {
      */
     public record Strata(RowExpr part, int mostParts, long[] batches, List<RowHistory> rewrites, long end) {
         public long most() {
-            return (long) mostParts * batches.length << rewrites.size();
+            return ((long) mostParts * batches.length) << rewrites.size();
         }
 
         private long batchOf(long row) {
