@@ -11,13 +11,13 @@ import org.larkspur.gate.Verdict;
 
 /** What the {@link PartRule} makes of one fragment, before its pass. */
 sealed interface Ruling {
-    Admitted WHOLE = new Admitted(new BitSet(), new BitSet());
-
     /** It needs no pass. */
     record Decided(Verdict verdict) implements Ruling {}
 
     /** It goes to the scan and the gate. Of a table, these columns of each side are withheld. */
-    record Admitted(BitSet left, BitSet right) implements Ruling {}
+    record Admitted(BitSet left, BitSet right) implements Ruling {
+        static final Admitted WHOLE = new Admitted(new BitSet(), new BitSet());
+    }
 
     /** @param smallest the rows of its smallest group */
     record Listed(Fragment.Groups asked, GroupList list, OptionalLong smallest) implements Ruling {}

@@ -87,7 +87,7 @@ final class StepChecks {
             Fragment asked = step.work().fragments().get(i);
             boolean isJudged = isGuarded || asked instanceof Fragment.Groups;
             Optional<Verdict> fault = evaluator.objectionTo(request, asked);
-            rulings[i] = Ruling.WHOLE;
+            rulings[i] = Ruling.Admitted.WHOLE;
             if (isJudged && plain.get(i).isEmpty()) {
                 rulings[i] = new Ruling.Decided(new Verdict.Forgotten());
             } else if (isApprovedScript() && leavesTheRange(plain.get(i).orElseThrow())) {

@@ -21,7 +21,7 @@ final class SumRulings {
     private SumRulings() {}
 
     static List<Ruling> on(List<Fragment> sums, PartJudge judge, boolean mayWithhold) {
-        List<Ruling> rulings = new ArrayList<>(Collections.nCopies(sums.size(), Ruling.WHOLE));
+        List<Ruling> rulings = new ArrayList<>(Collections.nCopies(sums.size(), Ruling.Admitted.WHOLE));
         List<Integer> open = IntStream.range(0, sums.size()).boxed().collect(Collectors.toCollection(ArrayList::new));
         while (!open.isEmpty()) {
             List<Fragment> asked = open.stream()
