@@ -17,7 +17,12 @@ is good to about a tenth. Seven answers were checked against NumPy in each run; 
 | Premises on filled columns proved from the ranges | 1,061 | about 110, likewise |
 
 Of the 1,061, X'X and its audits are 300, which are not this entry's. The paths' arithmetic is 270, copying their rows 95, the means and deviations 170, the curves 55 and decoding 90.
+Skipping the clamps that no column has gains 13% of the sums' kernel in a benchmark, and nothing that shows here (1,049).
 Twelve stepped iterations of 26 descents went from 1,538 to 1,182.
+
+The same 70 descents on dense data took 536 before and 483 after, and on the `cleaned` mix, whose jobs all share one formula, 720 and 740. Neither differs by more than the runs do.
+
+A sum's search for unequal terms took each thread's first 1,600 rows through a panel. It now ends after 6,400 rows in all. That was found by reading, and changes nothing on four threads.
 
 ## The form
 
@@ -57,7 +62,20 @@ A masked job asks three times whether its cells are finite, each time through th
 | Check each tile's ranges, for each job | About 45 µs for the burst, and the passes stay |
 | **Search the dataset once for each version** | The first such premise waits for one pass. A dataset with one infinity anywhere gains nothing |
 
+## Where the rest goes
+
+A descent still joins 13 to 19 passes, against the design's five. Two to three are its means and deviations, two to four the same for its perturbed runs, one or two its table, and five to seven its guesses and its path.
+Means and deviations cost 2 µs a job, so about 400 for the burst, and two thirds of them are the perturbed runs'. The kernel is bound by its two dozen instructions for each vector, and not by memory.
+The next large step is therefore to give those runs their sums at the centre, as they get their table. The guess from a sample was not built.
+
+| Tried, on 53 descents and PCAs with shared tables | µs | |
+|---|---|---|
+| As it is | 812 | Making the curves is 17% of that, and decoding 10% |
+| Perturbed curves last on each tile, and one instruction fewer for the gaps | 795 | We had guessed that they pushed the plain curves out of the four panels. The curves' share did not move, so it was dropped |
+| Tiles of 128 rows, so that the cells and one panel fit the second cache together | 813 | The copies are a third quicker, and decoding is slower |
+
 ## What was deleted, and what was not
 
 `DerivedColumns`, the scan's use of `ComputedView`, `Operand.Derived` and the check of each derived tile's range are gone. `DerivedTable` and `DerivedPanel` stay, and now hold curves.
+`ComputedView` stays for the tables of moments, which find a kept product's table by it.
 `Splitter` stays too. It decides which columns are a dataset's own, whose shifts the gate looks through, and to take that from the design would change what is refused.
