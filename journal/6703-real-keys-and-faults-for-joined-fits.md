@@ -18,6 +18,6 @@ The demo links only the bureau, and openly, since a private match would add abou
 The scenario `joined-fits` fits a logit and asks for its waves, under the usual short jobs and loops but without the burst. The dealer's log is checked like a site's, so a mask that served twice would show.
 
 Its first form had two fits for each of the four deaths. All 455 answers were right, the worst to 1.1e-10, and none of 8,678 masked lines came twice. It found nothing to mend but its own audit: no coordinator has an anchor for a dealer's log.
-So a dealer could cut its log short unseen, and only the sites' logs would show its calls. That run took 327 s on three busy cores, so now each of two fits outlasts two deaths.
+So a dealer could cut its log short unseen, and only the sites' logs would show its calls. That run took 327 s on three busy cores, so now each of two fits outlasts two deaths, in 264 s.
 
 `LinkTest` already stops both sites at every message of a link, in process, and starts them again. It stops them in an orderly way and together, so a kill between two writes of one publication rests on the store's own tests.
