@@ -27,3 +27,8 @@ Two such sets must also share none or enough, since the product of two columns l
 **Wrong guess.** I expected a test of two columns whose values meet in one row to fail without that last rule. Under the library it is refused anyway, so the rule is for other spellings of a fill, and no test has been seen to need it.
 
 It costs a pair in the secret count for each flag that meets a column with gaps of its own. 360 flags and 40 such columns make 14,400 of the 16,384 (derived).
+
+## A race in the test of a withdrawal
+
+That test killed the lender and the leader as soon as it saw the refusal, and once found the range served again. The leader acts on an announcement at once, but writes it at its next tick, up to 250 ms later.
+No order of writes closes the window, since a lender may as well die before it has announced anything. So the test now waits until the ledger has the withdrawal, and fails if it never does. The manual states the window.
