@@ -1044,6 +1044,9 @@ One entry for each bug, under its id.
 - [6000](6000-a-harder-yardstick.md) A harder yardstick, and each job's own caps
 - [6600](6600-attacking-declared-outcomes.md) Declared outcomes, attacked before they were built
 - [6601](6601-leaving-out-lenders-that-cannot-answer.md) Leaving out the lenders that cannot answer
+- [6400](6400-certified-groups.md) Groups are certified by a survey, when a job first asks
+- [6401](6401-checks-before-the-pass.md) The part rule runs before the pass
 - [6101](6101-the-prepared-column-in-the-scan.md) The prepared column in the scan
 - [6301](6301-perturb-the-table-and-not-the-cells.md) Perturb the table, and not the cells
 - [6302](6302-one-trip-for-each-iteration.md) One round trip for each iteration
+- [6500](6500-the-library-reads-certified-bins.md) The library reads certified bins, and no longer searches

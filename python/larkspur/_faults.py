@@ -98,8 +98,9 @@ def lost_edges(variable: Variable) -> TooFewRows:
 def warn(variable: Variable, problem: str, detail: str) -> None:
     if problem == "had its levels merged by their order":
         _arguments.warn(
-            f"levels of '{variable.name}' were merged by their order and not by their risk, which cannot be "
-            "estimated across the sites. Check the bins, or group the levels in an expression of your own."
+            f"levels of '{variable.name}' were merged by their order and not by their risk, since some lender has too "
+            "few of a class in one. Check the bins. Owners who declare the label under `outcomes` keep more levels apart, "
+            "unless the column is a partner's."
         )
     elif problem == "has its gaps in an interval":
         _arguments.warn(
@@ -110,6 +111,11 @@ def warn(variable: Variable, problem: str, detail: str) -> None:
         _arguments.warn(
             f"the quantiles of '{variable.name}' rank its gaps as high values, since some segment, fold or append has "
             "too few gaps to count. Their bounds hold, but their estimates may be too high."
+        )
+    elif problem == "takes the certified fill":
+        _arguments.warn(
+            f"the gaps of '{variable.name}' are filled with {edge_text(float(detail), variable.kind)}: some lender has "
+            'only a few of them, and takes no other fill. Give impute="fixed" to accept that without this warning.'
         )
     elif problem == "has a rare value":
         _arguments.warn(
@@ -123,7 +129,7 @@ def warn(variable: Variable, problem: str, detail: str) -> None:
         _arguments.warn(f"bins were merged: {_inseparable(variable, detail)}. {KEEP_APART}")
     elif problem == "has numbers beyond the last edge":
         _arguments.warn(
-            f"many values of '{variable.name}' are beyond 1e15 in size, where bins are not divided. "
+            f"many values of '{variable.name}' are beyond 1e17 in size, where bins are not divided. "
             f'Scale it, as in "({variable.expression}) / 1e9". {IF_DERIVED}'
         )
     elif problem == "is not clipped":
@@ -209,6 +215,11 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
                 f"or nearly the same as in another column, and sites that approve their scripts then take no fill but {fixed}",
                 f'Give impute="fixed" to fill them with {fixed}. Or bin the column with encoding="woe" or "onehot", '
                 "or leave out that lender, or ask its owner to fill the gaps.",
+            )
+        case "has a few gaps, and no common fill":
+            return TooFewRows(
+                f"the gaps of '{name}' cannot be filled: several lenders have only a few of them, and each takes a fill of its own",
+                'Bin the column with encoding="woe" or "onehot", or leave out such a lender, or ask its owner to fill the gaps.',
             )
         case "has levels that cannot be kept apart":
             remedy = "Give merge_levels=True to let them share a coefficient."

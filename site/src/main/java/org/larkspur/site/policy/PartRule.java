@@ -1,73 +1,70 @@
 package org.larkspur.site.policy;
 
-import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
+import java.util.function.Function;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
+import org.larkspur.algebra.id.AnalystId;
+import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.gate.PartRules;
-import org.larkspur.gate.Rules;
 import org.larkspur.gate.Verdict;
+import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.store.Snapshot;
 
 /**
- * Under approvals, a sum leaves only if it could leave for each part of the site's rows alone, and for each part's new rows.
- * Answers for two cohorts, or for two versions, then differ by no rows or by enough. It can only take back what the gate
- * has cleared. A job may name any lenders, so a sum over a linked dataset must also pass for each lender's range alone.
+ * Decides before a step's pass which of its fragments may take it, and answers those that the certified groups settle. Under
+ * approvals, a sum may leave only if it could leave for each part of the site's rows alone, and for each part's new rows. Answers
+ * for two cohorts, or for two versions, then differ by no rows or by enough. A job may name any lenders, so a sum over a linked
+ * dataset must also pass for each lender's range alone.
  */
 public final class PartRule {
-    private final PolicyChecks checks;
+    /**
+     * @param probes so many of the work's first fragments are the site's own, and never leave
+     * @param isOfExchange its verdict then vouches for one side of a masked exchange, so a sum must pass whole and by the strict rules
+     * @param snapshot must stay pinned until the verdicts are there
+     */
+    public record Step(
+            AttemptId attempt,
+            AnalystId analyst,
+            JobScript script,
+            Approvals approvals,
+            Snapshot snapshot,
+            int threshold,
+            Work work,
+            int probes,
+            boolean isOfExchange) {}
 
-    public PartRule(PolicyChecks checks) {
+    private final Evaluator evaluator;
+    private final PolicyChecks checks;
+    private final Certifier certifier;
+
+    public PartRule(Evaluator evaluator, PolicyChecks checks, CertificateFiles files) {
+        this.evaluator = evaluator;
         this.checks = checks;
+        this.certifier = new Certifier(evaluator.passes(), checks, files);
     }
 
     /** Numbers the combinations of the declared segments and folds that a cohort tests. */
     public static RowExpr partOfEachRow(Cohort cohort, SitePolicy policy, Snapshot snapshot) {
         Segments segments = new Approvals(policy).segmentsOf(snapshot.holdings());
-        return PartJudge.conjunctsOf(cohort).stream()
+        return Divisions.conjunctsOf(cohort).stream()
                 .flatMap(filter -> segments.cutBy(ProcedureShapes.plainOf(filter)).stream())
                 .reduce(Parts.ONE, Parts::and)
                 .asRecipe();
     }
 
     /**
-     * The gate's verdicts on the work, less what is thin. It must see an attempt's steps in their order, and the snapshot must
-     * stay pinned until this completes.
+     * One verdict for each fragment. It must see an attempt's steps in their order.
      *
-     * @param probes so many of its first fragments are the site's own, and never leave
+     * @param scan is given the work that is admitted, once, and gives the gate's verdicts on it
      */
-    public CompletableFuture<List<Verdict>> applyTo(
-            CompletableFuture<List<Verdict>> evaluation,
-            Work work,
-            int probes,
-            JobScript script,
-            Approvals approvals,
-            Snapshot snapshot,
-            int threshold) {
-        if (approvals.admitEverything()) {
-            return evaluation;
+    public CompletableFuture<List<Verdict>> answer(Step step, Function<Work, CompletableFuture<List<Verdict>>> scan) {
+        if (step.approvals.admitEverything()
+                && step.work.fragments().stream().noneMatch(Fragment.Groups.class::isInstance)) {
+            return scan.apply(step.work);
         }
-        List<Optional<Fragment>> fragments = script.keptRecipes().spelledOut(work);
-        Screen screen = script.under(approvals, snapshot.holdings());
-        Segments segments = approvals.segmentsOf(snapshot.holdings());
-        CompletableFuture<List<Verdict>> left = evaluation;
-        for (Snapshot rows : snapshot.withEachLender()) {
-            Rules rules = new Rules(threshold).forPeopleWith(rows.rowsPerPerson(work.bases()));
-            IntPredicate leaves = i -> i >= probes
-                    && (rows.version().equals(snapshot.version())
-                            || rows.isLinked(work.fragments().get(i).cohort().base()));
-            left = left.thenCompose(verdicts -> checks.run(
-                    workspace -> new PartJudge(
-                                    rows, segments, screen, new PartRules(rules.threshold()), checks, workspace)
-                            .overrule(verdicts, fragments, leaves),
-                    Collections.nCopies(verdicts.size(), new Verdict.Refused(Refusal.TOO_LARGE))));
-        }
-        return left;
+        return new StepChecks(step, evaluator, checks, certifier).run(scan);
     }
 }
