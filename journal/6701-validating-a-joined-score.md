@@ -35,6 +35,15 @@ Three lenders with 18,000 rows, linked, under the library. The AUC was off by 3e
 
 With two flags for columns, the first bands were off by 20%: an edge lay between two heaps that the harmonics could hardly tell apart. Heaps show in the highest harmonics, and an edge is now kept there only if the certain doubt is under 0.3% of the rows.
 
+On the generated tape with real keys, at two lenders with 46,200 rows, a third was validated under the library. That was not compared with a pooled run.
+
+| Fit | |
+|---|---|
+| Weights of evidence, on all rows | AUC 0.670 within ±0.04, in seven bands. The validation took 11 s and the fit 50, on busy cores |
+| Clipped at 1%, on the other two thirds | AUC 0.672 within ±0.06, in six bands |
+| Seven raw balances | `NUMERICALLY_UNSTABLE` in the fit, vouched for to 9e-9 |
+| Weights of evidence, on the other two thirds | `CROSS_SITE_ROWS`: the partner is asked for its bins under the lenders' fold |
+
 ## Left
 
 - That validation took five passes and five streams, one for each run and probe of the accuracy check. A fit is exempt from perturbed rounding, because it measures its own error. Waves do not, so I did not exempt them.
