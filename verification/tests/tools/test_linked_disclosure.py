@@ -218,7 +218,6 @@ def test_a_partner_may_refresh_its_values(cluster, tmp_path):
     assert published.returncode == 0, published.stderr
 
 
-@known_issue("J5: a column's gaps are judged among a range's new hits", symptom="too few rows to learn a fill from")
 def test_a_column_with_gaps_of_its_own_outlasts_a_partners_append(cluster, client, tmp_path):
     cluster.command("publish", "--append", "credit", write(tmp_path / "more", bureau=NEWCOMERS))
     refusal = _refusal(larkspur.Ridge(client=client), "margin", ["amount", "bureau.s1"])
