@@ -1036,3 +1036,4 @@ One entry for each bug, under its id.
 - [6601](6601-leaving-out-lenders-that-cannot-answer.md) Leaving out the lenders that cannot answer
 - [6301](6301-perturb-the-table-and-not-the-cells.md) Perturb the table, and not the cells
 - [6302](6302-one-trip-for-each-iteration.md) One round trip for each iteration
+- [6303](6303-room-in-a-descents-proof.md) Room in a descent's proof

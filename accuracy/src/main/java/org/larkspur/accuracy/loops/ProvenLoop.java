@@ -166,7 +166,7 @@ public final class ProvenLoop {
         return new Outcome.Proven(replay.verdict(tolerance), passes, evaluations, replay.turns());
     }
 
-    /** @param room the relative error that the coefficients can still afford */
+    /** @param room the relative error that the coefficients can still afford. With none, the sites take no shortcut */
     private SitePath evaluate(AskedPoints asked, double room) {
         Recognition loop = traced.recognition();
         List<Integer> order = asked.turnsFirst();
@@ -186,7 +186,7 @@ public final class ProvenLoop {
         return sites.evaluate(
                 new PathPoints(skeleton.basis(), Optional.of(skeleton.mixing())),
                 order,
-                Math.scalb(1.0, Math.clamp(exponent + 1L, -46, -38)),
+                room == 0 ? 0 : Math.scalb(1.0, Math.clamp(exponent + 1L, -46, -38)),
                 steadyRatio());
     }
 

@@ -61,19 +61,20 @@ final class ReplyErrors {
      */
     double ofGradient(double[] point, double[] gradient, double radius, double reach, double misfit) {
         // A site that shares its products among the points may add terms of twice the size.
-        double ofSum = (misfit > 0 ? 2 : 1) * Norms.OF_A_SUM;
+        double residual = typicalResidual(point, radius);
+        double ofSum = (misfit > 0 ? 2 : residual) * Norms.OF_A_SUM;
         return Math.sqrt(rows.largest()) * ofScores(point, radius, reach) / 4
                 + Math.sqrt(rows.largest() * rows.weight()) * (misfit + OF_A_SIGMOID + 2 * ofWeight)
-                + Math.sqrt(rows.trace() * rows.weight()) * (ofSum + Norms.largest(relative))
-                + rows.weight() * meanResidual(point, radius) * Norms.of(absolute)
+                + Math.sqrt(rows.trace() * rows.weight()) * (ofSum + residual * Norms.largest(relative))
+                + rows.weight() * residual * Norms.of(absolute)
                 + ofScales * Norms.of(gradient);
     }
 
     /**
-     * Bounds the mean size of a residual. A label is within a half of the sigmoid's middle, and a probability within a quarter of its
-     * score. The scores' mean size is at most the root of their mean square.
+     * Bounds the root of the residuals' mean square, and so their mean size. A label is within a half of the sigmoid's middle, and a probability within a quarter of its
+     * score.
      */
-    private double meanResidual(double[] point, double radius) {
+    private double typicalResidual(double[] point, double radius) {
         double perLength = Math.sqrt(rows.largest() / rows.weight()) + Norms.of(absolute);
         return hasOffset ? 1 : Math.min(1, 0.5 + perLength * (Norms.of(point) + radius) / 4);
     }

@@ -19,6 +19,10 @@ import org.larkspur.planner.rewrite.RowMemo;
 /** Bounds the error of each column of a recipe, in any row, from the radii of its central values. It sees no row. */
 final class RowErrors {
     private static final double OF_A_FUNCTION = 4 * Norms.PLACE;
+
+    /** Java's logarithm is specified to one last place, also in its vector form. */
+    private static final double OF_A_LOGARITHM = Norms.PLACE;
+
     static final double MOST_RELATIVE = 0x1p-20;
 
     private final SentValues sent;
@@ -40,6 +44,7 @@ final class RowErrors {
         static final Cell DATA = new Cell(0, 0, Double.POSITIVE_INFINITY, false);
         static final Cell FLAG = new Cell(0, 0, 1, true);
         static final Cell OF_A_LIBRARY = new Cell(0, OF_A_FUNCTION, Double.POSITIVE_INFINITY, false);
+        static final Cell LOGARITHM = new Cell(0, OF_A_LOGARITHM, Double.POSITIVE_INFINITY, false);
         static final Cell UNKNOWN = new Cell(Double.POSITIVE_INFINITY, 0, Double.POSITIVE_INFINITY, false);
 
         Cell(double absolute, double relative, double size, boolean whole) {
@@ -157,6 +162,8 @@ final class RowErrors {
             return either(input, input);
         } else if (!input.isExact()) {
             return Cell.UNKNOWN;
+        } else if (function == UnaryOp.LOG) {
+            return Cell.LOGARITHM;
         }
         return function.isLogical() ? Cell.FLAG : function.isTranscendental() ? Cell.OF_A_LIBRARY : Cell.DATA;
     }
