@@ -192,7 +192,10 @@ public final class PlannedRun {
                     "Check that its loops end.");
         }
         switch (execution.advance()) {
-            case Progress.Finished end -> finished = end;
+            case Progress.Finished end -> {
+                finished = end;
+                lowering.forgetAll();
+            }
             case Progress.Waiting(List<Demand> demands) -> {
                 replanner.sizesKnown(execution.linesSizedByData().size());
                 for (Demand demand :

@@ -180,6 +180,12 @@ public final class Lowering {
         hoistAcrossSites.forget();
     }
 
+    /** Also of what a run that goes on would need. */
+    public void forgetAll() {
+        forget();
+        rules.forget();
+    }
+
     public double understatement() {
         return rules.understatement();
     }

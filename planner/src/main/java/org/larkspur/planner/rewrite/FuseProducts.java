@@ -54,6 +54,11 @@ public final class FuseProducts implements Rule {
     }
 
     @Override
+    public void forget() {
+        nodes.forget();
+    }
+
+    @Override
     public RowExpr apply(RowExpr expr) {
         return nodes.of(expr).sum.expr;
     }

@@ -43,6 +43,12 @@ public final class PushFilter implements Rule {
         this.skippedRows = new SkippedRows(traits, groups);
     }
 
+    @Override
+    public void forget() {
+        filters.forget();
+        simplified.clear();
+    }
+
     /** A value changes only within a cohort. */
     @Override
     public RowExpr apply(RowExpr value) {

@@ -61,6 +61,10 @@ public final class RewriteRules {
         return value;
     }
 
+    public void forget() {
+        rules.values().forEach(ofStage -> ofStage.forEach(Rule::forget));
+    }
+
     public long cellsRemembered() {
         return fusion.cellsRemembered();
     }

@@ -33,4 +33,7 @@ public interface Rule {
     default Set<Bound> premises(Fragment fragment) {
         return Set.of();
     }
+
+    /** Lets go of what it remembers, once its run has ended. */
+    default void forget() {}
 }

@@ -33,6 +33,11 @@ public final class ScaleEachPart implements Rule {
     private record Form(RowExpr expr, boolean inPlace, List<RowExpr> parts) {}
 
     @Override
+    public void forget() {
+        forms.forget();
+    }
+
+    @Override
     public RowExpr apply(RowExpr expr) {
         return forms.of(expr).expr;
     }
