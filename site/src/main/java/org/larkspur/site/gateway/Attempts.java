@@ -8,11 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
@@ -23,12 +26,13 @@ import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.memory.Admission;
+import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.WorkMemory;
+import org.larkspur.site.policy.CertificateFiles;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.policy.PartRule;
 import org.larkspur.site.policy.PolicyChecks;
 import org.larkspur.site.policy.PolicyFile;
-import org.larkspur.site.policy.RaritySearch;
 import org.larkspur.site.policy.Screen;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Pin;
@@ -81,7 +85,6 @@ final class Attempts {
     private final WorkMemory memory;
     private final Admission admission;
     private final Claims claims;
-    private final RaritySearch rarities;
     private final PartRule partRule;
     private long claimedAt;
 
@@ -103,9 +106,7 @@ final class Attempts {
         this.memory = evaluator.workMemory();
         this.admission = new Admission(memory, evaluator::roomForValues);
         this.claims = new Claims(store);
-        PolicyChecks checks = new PolicyChecks(memory);
-        this.rarities = new RaritySearch(checks);
-        this.partRule = new PartRule(checks);
+        this.partRule = new PartRule(evaluator, new PolicyChecks(memory), CertificateFiles.in(store));
         this.clock = clock;
     }
 
@@ -230,10 +231,10 @@ final class Attempts {
     /**
      * Checks everything afresh: the policy may have changed, and the attempt may have been opened before a restart.
      *
-     * @param leastThreshold binds the step if it is above the policy's
+     * @param ofExchange the threshold of the masked exchange that the step is one side of. It binds if it is above the policy's
      */
     synchronized Outcome<Running> step(
-            long term, Purpose purpose, JobScript script, DecodedWork request, int leastThreshold) {
+            long term, Purpose purpose, JobScript script, DecodedWork request, OptionalInt ofExchange) {
         if (!leads(term)) {
             return new Fenced<>();
         }
@@ -266,16 +267,22 @@ final class Attempts {
                 lease.script(),
                 lease.snapshot(),
                 lease.reading(request.datasets()),
-                Math.max(terms.threshold(), leastThreshold),
+                Math.max(terms.threshold(), ofExchange.orElse(0)),
                 policy.approvals());
         Optional<Refusal> objection = permit.objection();
         return objection.isPresent()
                 ? new Refused<>(objection.get())
-                : serve(lease, purpose, request.payingFor(permit.probesFor(request.work())), permit);
+                : serve(
+                        lease,
+                        purpose,
+                        request.payingFor(permit.probesFor(request.work())),
+                        permit,
+                        ofExchange.isPresent());
     }
 
     /** From the lease's last verdicts if the step is asked again, and otherwise once there is room for it. */
-    private Outcome<Running> serve(Lease lease, Purpose purpose, DecodedWork request, Permit permit) {
+    private Outcome<Running> serve(
+            Lease lease, Purpose purpose, DecodedWork request, Permit permit, boolean isOfExchange) {
         AttemptId attempt = purpose.stamp().attempt();
         lease.noteStep(
                 purpose.stamp().step(),
@@ -287,8 +294,8 @@ final class Attempts {
             // The filters within a kept value were judged only as it was made.
             discard(attempt);
         }
-        Lease.Question question =
-                new Lease.Question(purpose.stamp().step(), permit.threshold(), permit.approvals(), request.lineages());
+        Lease.Question question = new Lease.Question(
+                purpose.stamp().step(), permit.threshold(), permit.approvals(), request.lineages(), isOfExchange);
         Optional<CompletableFuture<List<Verdict>>> known = lease.verdictsOn(question);
         if (known.isPresent()) {
             return new Granted<>(lease, new Running(permit, known.get()));
@@ -399,7 +406,6 @@ final class Attempts {
             lease.serveUnder(question.approvals());
             Screen screen = lease.script()
                     .under(question.approvals(), reading.snapshot().holdings());
-            boolean passed = lease.script().hasPassed(screen);
             ScreenedWork screening = ScreenedWork.of(
                     request.work(),
                     screen,
@@ -408,25 +414,21 @@ final class Attempts {
                                     request.work(),
                                     question.approvals(),
                                     reading.snapshot().holdings()));
-            CompletableFuture<List<Verdict>> evaluation = evaluator.evaluate(
+            PartRule.Step step = new PartRule.Step(
                     attempt,
                     lease.analyst(),
+                    lease.script(),
+                    question.approvals(),
                     reading.snapshot(),
                     question.threshold(),
                     screening.admitted(),
-                    request.planBytes());
+                    screening.probes().size(),
+                    question.isOfExchange());
+            KeptValues kept = evaluator.keptBy(attempt);
             verdicts = screening.completed(
-                    partRule.applyTo(
-                            evaluation,
-                            screening.admitted(),
-                            screening.probes().size(),
-                            lease.script(),
-                            question.approvals(),
-                            reading.snapshot(),
-                            question.threshold()),
-                    rarities.objectionTo(passed ? List.of() : screen.rarities(), reading.snapshot()),
+                    partRule.answer(step, admitted -> scan(step, admitted, request.planBytes(), lease, kept)),
                     () -> lease.script().passed(screen));
-            lease.script().chargeRecipesTo(evaluator.keptBy(attempt));
+            lease.script().chargeRecipesTo(kept);
         } catch (RuntimeException | Error e) {
             verdicts = CompletableFuture.failedFuture(e);
         }
@@ -442,5 +444,15 @@ final class Attempts {
             lease.remember(question, verdicts, request.resultCells() * Double.BYTES);
         }
         return verdicts;
+    }
+
+    /** The attempt may have ended, lost its values or got another leader while the policy was checking the step. */
+    private synchronized CompletableFuture<List<Verdict>> scan(
+            PartRule.Step step, Work admitted, long planBytes, Lease lease, KeptValues kept) {
+        if (kept.closed() || !lease.equals(leases.get(step.attempt()))) {
+            throw new CancellationException();
+        }
+        return evaluator.evaluate(
+                step.attempt(), step.analyst(), step.snapshot(), step.threshold(), admitted, planBytes);
     }
 }

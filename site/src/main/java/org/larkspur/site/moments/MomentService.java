@@ -50,6 +50,9 @@ import org.larkspur.site.store.Table;
 public final class MomentService {
     private static final int MOST_FACTOR_COLUMNS = 16;
 
+    /** A narrower table is small enough to stay in the cache. */
+    private static final int FEWEST_COLUMNS_PARKED = 100;
+
     /** A bound is found before its thread does anything else, so a small one need not wait behind the builds. */
     private static final long BYTES_OF_ANY_THREAD = 8L << 20;
 
@@ -65,10 +68,11 @@ public final class MomentService {
     private final Scan scan;
     private final PlainAggregates plain;
     private final BuildQueue queue;
-    private final ComputedGrams computedGrams;
+    private final SolverTables solvers;
     private final SampleRows sampleRows = new SampleRows();
     private final TableOverlaps overlaps = new TableOverlaps();
     private final SharedBuilds<Key, KeptTable> tables;
+    private final SharedTables shared;
     private final SharedBuilds<Key, TableEvidence> evidence;
     private final SharedBuilds<Key, AuditSample> auditSamples;
 
@@ -79,11 +83,13 @@ public final class MomentService {
     public MomentService(Scan scan, PlainAggregates plain, WorkMemory memory) {
         this.scan = scan;
         this.plain = plain;
-        this.computedGrams = new ComputedGrams(scan);
+        this.solvers = new SolverTables(scan);
         this.queue = memory.buildQueue;
         this.evidence = new SharedBuilds<>(memory.tables, MOST_BYTES_OF_EVIDENCE, TableEvidence::bytes, () -> false);
         this.tables =
                 new SharedBuilds<>(memory.tables, memory.tables.limit(), KeptTable::bytes, evidence::dropsColdest);
+        this.shared = new SharedTables(
+                scan, overlaps, plain.slowPaths(), memory, () -> evidence.dropsColdest() || tables.dropsColdest());
         this.auditSamples = new SharedBuilds<>(memory.auditSamples, AuditSample::bytes);
     }
 
@@ -98,7 +104,8 @@ public final class MomentService {
             return CompletableFuture.completedFuture(oneCopyOf(key, ready.get()));
         }
         return fits(moments)
-                ? CompletableFuture.supplyAsync(() -> oneCopyOf(key, table(request, moments)), WAITERS)
+                ? CompletableFuture.supplyAsync(
+                        () -> oneCopyOf(key, parked(request, moments, table(request, moments))), WAITERS)
                 : CompletableFuture.completedFuture(new Verdict.Refused(Refusal.TOO_LARGE));
     }
 
@@ -149,19 +156,29 @@ public final class MomentService {
         if (product.factor().cols() > MOST_FACTOR_COLUMNS || uses(product, RowOp.Keep.class)) {
             return Optional.empty();
         }
-        return ColumnView.of(product.left()).isPresent()
-                ? ofStored(request, product)
-                : ComputedProduct.of(product).flatMap(computed -> ofComputed(request, computed));
+        SolverTables.OfAttempt own = solvers.of(request.kept());
+        Optional<ComputedProduct> computed = own.recognize(product);
+        if (computed.isEmpty()) {
+            return ofStored(request, product);
+        }
+        Fragment.Moments moments = computed.get().table();
+        return fits(moments)
+                ? own.table(keyOf(request, moments), moments.resultCols())
+                        .times(request, computed.get(), product.factor(), () -> inRange(request, moments))
+                        .map(Verdict.class::cast)
+                : Optional.empty();
     }
 
-    private Optional<Verdict> ofComputed(Request request, ComputedProduct product) {
-        Fragment.Moments moments = product.table();
-        if (!fits(moments)) {
-            return Optional.empty();
+    /** A burst pushes the table out of the cache before its solver begins, and it would cost two passes to build again. */
+    private KeptTable parked(Request request, Fragment.Moments moments, KeptTable table) {
+        if (moments.resultCols() > FEWEST_COLUMNS_PARKED && SharedTables.isOfOwnColumns(moments)) {
+            table.whole()
+                    .filter(AuditedTable::inRange)
+                    .ifPresent(whole -> solvers.of(request.kept())
+                            .table(keyOf(request, moments), moments.resultCols())
+                            .park(request.kept(), whole));
         }
-        return computedGrams
-                .of(request.kept(), keyOf(request, moments), moments.resultCols())
-                .flatMap(gram -> gram.times(request, product, () -> inRange(request, moments)));
+        return table;
     }
 
     private Optional<AuditedTable> inRange(Request request, Fragment.Moments moments) {
@@ -242,7 +259,7 @@ public final class MomentService {
                 return KeptTable.refused(refusal);
             }
             TableBuilder builder = new TableBuilder(scan, overlaps, consumerOf(request, key), moments);
-            return queue.run(
+            Supplier<KeptTable> fromRows = () -> queue.run(
                     request.analyst(),
                     builder.bytes(),
                     jobs,
@@ -250,6 +267,18 @@ public final class MomentService {
                             unshifted.map(MomentTable.class::cast),
                             beginningOf(request, moments, key),
                             found -> keep(key, found)));
+            if (unshifted.isPresent() || beginningOf(request, moments, key).isPresent()) {
+                return fromRows.get();
+            }
+            return shared.serve(
+                    request,
+                    moments,
+                    origin -> origin.map(from -> queue.run(
+                                    request.analyst(),
+                                    builder.bytesToDerive(from),
+                                    jobs,
+                                    () -> builder.derive(from, found -> keep(key, found))))
+                            .orElseGet(fromRows));
         });
     }
 

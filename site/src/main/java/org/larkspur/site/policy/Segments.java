@@ -72,11 +72,25 @@ final class Segments {
         return cutsOf(column).isPresent();
     }
 
-    /** Equal for policies that declare the same segments of the same datasets. */
+    boolean declaresOutcomes() {
+        return !policy.outcomes().isEmpty();
+    }
+
+    boolean isOutcome(StoredColumn column) {
+        return holdings.containsKey(column.dataset())
+                && policy.outcomesOf(column.dataset())
+                        .contains(declarationOf(column).name());
+    }
+
+    int binsOfAnOutcome() {
+        return policy.bins();
+    }
+
+    /** Equal for policies that declare the same segments, folds, outcomes and formulas of the same datasets. */
     Lineage lineage() {
         return Lineage.of("segments")
                 .add(holdings.keySet().toString())
-                .add(policy.segments().toString())
+                .add(policy.segments() + " " + policy.foldSeeds() + " " + policy.outcomes() + " " + policy.derived())
                 .build();
     }
 

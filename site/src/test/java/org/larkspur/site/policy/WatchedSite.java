@@ -20,6 +20,7 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Rules;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.executor.Evaluator;
@@ -61,7 +62,14 @@ final class WatchedSite implements AutoCloseable {
         evaluator = new Evaluator(2, 1 << 26, root.resolve("spill"));
         idle = new Evaluator(1, 1 << 20, root.resolve("idle"));
         memory = idle.workMemory();
-        rule = new PartRule(new PolicyChecks(memory));
+        rule = new PartRule(
+                idle, new PolicyChecks(memory), new CertificateFiles(root.resolve("certified"), snapshot::version));
+    }
+
+    Passes passes() {
+        return new Passes(
+                idle.passes(),
+                idle.request(new AttemptId(new JobId("job"), 1), new AnalystId("ann"), snapshot, new Rules(THRESHOLD)));
     }
 
     List<Verdict> atTheGate(Fragment fragment) {
@@ -76,15 +84,17 @@ final class WatchedSite implements AutoCloseable {
     }
 
     CompletableFuture<Verdict> judge(Fragment fragment, List<Verdict> gated) {
-        return rule.applyTo(
-                        CompletableFuture.completedFuture(gated),
-                        new Work(List.of(fragment), Set.of()),
-                        0,
-                        JobScript.knownBy(Optional.empty()),
-                        approvals,
-                        snapshot,
-                        THRESHOLD)
-                .thenApply(List::getFirst);
+        PartRule.Step step = new PartRule.Step(
+                new AttemptId(new JobId("job"), 1),
+                new AnalystId("ann"),
+                JobScript.knownBy(Optional.empty()),
+                approvals,
+                snapshot,
+                THRESHOLD,
+                new Work(List.of(fragment), Set.of()),
+                0,
+                false);
+        return rule.answer(step, _ -> CompletableFuture.completedFuture(gated)).thenApply(List::getFirst);
     }
 
     Verdict ask(Fragment fragment) {
