@@ -2,7 +2,6 @@ package org.larkspur.site.scan;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntConsumer;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PathCertificate;
@@ -42,8 +41,8 @@ abstract sealed class PathSum implements Summation {
     }
 
     @Override
-    public Optional<DerivedTable> derivedTable() {
-        return rows.derivedTable();
+    public List<PreparedTable> preparedTables() {
+        return rows.preparedTables();
     }
 
     @Override
