@@ -20,6 +20,7 @@ final class CheckedRows {
     private final Snapshot snapshot;
     private final Segments segments;
     private final Screen screen;
+    private final Passes passes;
     private final Rules rules;
     private final Certificates certificates;
     private final PolicyChecks checks;
@@ -29,17 +30,17 @@ final class CheckedRows {
     private final Map<Table, PartCounts> counts = new HashMap<>();
 
     CheckedRows(
-            Snapshot snapshot,
             Segments segments,
             Screen screen,
-            Rules rules,
+            Passes passes,
             Certificates certificates,
             PolicyChecks checks,
             Workspace workspace) {
-        this.snapshot = snapshot;
+        this.snapshot = passes.request().snapshot();
         this.segments = segments;
         this.screen = screen;
-        this.rules = rules;
+        this.passes = passes;
+        this.rules = passes.request().rules();
         this.certificates = certificates;
         this.checks = checks;
         this.workspace = workspace;
@@ -88,7 +89,7 @@ final class CheckedRows {
     }
 
     PartCounts countsOf(Table table) {
-        return counts.computeIfAbsent(table, _ -> new PartCounts(findingsOn(table), segments));
+        return counts.computeIfAbsent(table, _ -> new PartCounts(findingsOn(table), segments, passes));
     }
 
     boolean has(Rarity rarity) {
@@ -101,15 +102,15 @@ final class CheckedRows {
                 });
     }
 
-    Subject subjectOf(RowExpr variable, Optional<Codes> codes, Division division, CountedClasses classes) {
+    GroupedVariable subjectOf(RowExpr variable, Optional<Codes> codes, Division division, CountedClasses classes) {
         Cohort all = Cohort.allOf(division.table().holding().dataset());
         List<Double> cuts = codes.isEmpty() ? segments.cutsOf(variable) : List.of();
-        return new Subject(division, all, rules, true, classes, variable, codes, cuts);
+        return new GroupedVariable(division, all, rules, true, classes, variable, codes, cuts, List.of());
     }
 
     /** At a site that admits any script, where only a cohort's own rows matter. */
-    Subject subjectOf(RowExpr variable, Optional<Codes> codes, Cohort cohort, CountedClasses classes) {
+    GroupedVariable subjectOf(RowExpr variable, Optional<Codes> codes, Cohort cohort, CountedClasses classes) {
         Division whole = Division.wholeOf(snapshot, snapshot.tables().get(cohort.base()));
-        return new Subject(whole, cohort, rules, false, classes, variable, codes, List.of());
+        return new GroupedVariable(whole, cohort, rules, false, classes, variable, codes, List.of(), List.of());
     }
 }

@@ -47,7 +47,7 @@ final class PartJudge {
     private final class Sum {
         private final Fragment fragment;
         private final Purpose purpose;
-        private final Selection rows;
+        private final SelectedRows rows;
         private final boolean isForJob;
         private final Division division;
         /** Those in which its sets are counted. */
@@ -165,11 +165,9 @@ final class PartJudge {
         }
     }
 
-    /** It reads no row. No difference of two extremes gives a sum, so their edges do not matter. */
+    /** No difference of two extremes gives a sum, so their edges do not matter. */
     private void needsCertifiedGroups(Sum sum) {
-        if (site.screen().splits().isEmpty()
-                || sum.isLeftToTheGate()
-                || sum.fragment instanceof Fragment.Extremes) {
+        if (site.screen().splits().isEmpty() || sum.isLeftToTheGate() || sum.fragment instanceof Fragment.Extremes) {
             return;
         }
         Map<RowExpr, List<Split>> byVariable =
@@ -184,23 +182,26 @@ final class PartJudge {
                 Optional<Codes> codes = splits.getFirst() instanceof Split.ByLevels levels
                         ? Optional.of(levels.codes())
                         : Optional.empty();
-                site.certificates()
-                        .of(site.subjectOf(variable, codes, division, CountedClasses.NONE))
-                        .ifPresent(groups -> lookUp(splits, groups, division, sum));
+                lookUp(splits, site.subjectOf(variable, codes, division, CountedClasses.NONE), sum);
             });
         }
     }
 
-    private static void lookUp(List<Split> splits, CertifiedGroups groups, Division division, Sum sum) {
-        Stream<RowExpr> variable = Stream.of(splits.getFirst().variable());
-        if (splits.stream().allMatch(groups::knows)) {
-            splits.stream()
-                    .flatMap(split -> groups.objectionTo(split).stream())
-                    .findFirst()
-                    .ifPresent(place -> sum.refuse(variable, division, place, Refusal.CLOSE_BINS));
-        } else {
-            sum.objections.add(Objection.to(variable, Refusal.CLOSE_BINS));
-        }
+    /** A model from another version may have edges that this one's rows did not suggest. */
+    private void lookUp(List<Split> splits, GroupedVariable subject, Sum sum) {
+        site.certificates()
+                .of(subject)
+                .flatMap(usual -> {
+                    List<Double> unknown = usual.unknownAmong(splits);
+                    return unknown.isEmpty()
+                            ? Optional.of(usual)
+                            : site.certificates().of(subject.asking(unknown));
+                })
+                .flatMap(groups -> splits.stream()
+                        .flatMap(split -> groups.objectionTo(split).stream())
+                        .findFirst())
+                .ifPresent(place ->
+                        sum.refuse(Stream.of(subject.variable()), subject.division(), place, Refusal.CLOSE_BINS));
     }
 
     private void addSets(Sum sum) {
@@ -247,9 +248,7 @@ final class PartJudge {
             tests.put(sum, testsOf(sum));
             workspace.take(BYTES_OF_A_QUESTION * (1L + tests.get(sum).size()));
             // What is chance in each small part may be none in all of them together.
-            Stream.concat(
-                            sum.divisions.stream(),
-                            Stream.of(sum.rows.own()).filter(_ -> sum.isForJob))
+            Stream.concat(sum.divisions.stream(), Stream.of(sum.rows.own()).filter(_ -> sum.isForJob))
                     .map(Division::plain)
                     .distinct()
                     .forEach(division -> byDivision
@@ -266,9 +265,7 @@ final class PartJudge {
                     site.divisions().partsHeldIn(division));
             Function<Sum, Stream<RowExpr>> ofCurves = sum ->
                     // The library looks for a curve's zeros beside other columns, and sums nothing by them.
-                    tests.get(sum).stream()
-                            .filter(test -> !GateProbe.is(sum.fragment)
-                                    && grouping.isOfCurve(test));
+                    tests.get(sum).stream().filter(test -> !GateProbe.is(sum.fragment) && grouping.isOfCurve(test));
             Map<RowExpr, Thin> near = known.coincidingAmong(
                     sums.stream().flatMap(sum -> tests.get(sum).stream()).collect(Collectors.toSet()),
                     division,

@@ -31,6 +31,15 @@ public record Grid(double[] bounds, double[] edges) {
         return new Grid(IntStream.rangeClosed(first - 1, last).asDoubleStream().toArray(), new double[0]);
     }
 
+    /** A cell for each up to this size, and others for what lies between. */
+    public static Grid ofWholeNumbers(int largest) {
+        double[] bounds = IntStream.rangeClosed(-largest, largest)
+                .asDoubleStream()
+                .flatMap(value -> DoubleStream.of(Math.nextDown(value), value))
+                .toArray();
+        return new Grid(bounds, new double[0]);
+    }
+
     /**
      * @param sample in order, without missing cells
      * @param least so many of its values stand for the fewest rows of a group
@@ -57,14 +66,15 @@ public record Grid(double[] bounds, double[] edges) {
                 common.add(sample[at]);
             }
         }
-        DoubleStream bounds = DoubleStream.concat(
-                DoubleStream.concat(
-                        DoubleStream.of(Double.NEGATIVE_INFINITY, Double.MAX_VALUE),
-                        edges.stream().mapToDouble(edge -> edge)),
-                common.stream().flatMapToDouble(value -> DoubleStream.of(Math.nextDown(value), value)));
-        return new Grid(
-                bounds.map(bound -> bound + 0.0).distinct().sorted().toArray(),
-                edges.stream().mapToDouble(edge -> edge).toArray());
+        double[] round = edges.stream().mapToDouble(edge -> edge).toArray();
+        return new Grid(round, round)
+                .with(DoubleStream.of(Double.NEGATIVE_INFINITY, Double.MAX_VALUE))
+                .with(common.stream().flatMapToDouble(value -> DoubleStream.of(Math.nextDown(value), value)));
+    }
+
+    public Grid with(DoubleStream more) {
+        DoubleStream all = DoubleStream.concat(DoubleStream.of(bounds), more);
+        return new Grid(all.map(bound -> bound + 0.0).distinct().sorted().toArray(), edges);
     }
 
     public int cells() {
