@@ -68,7 +68,9 @@ class Call:
             args["non_event"], args["event"] = map(_dml.level_id, variable.classes)
         return args
 
-    def run(self, procedure: str, args: Mapping[str, Any], tolerance: float | None = None) -> Result:
+    def run(
+        self, procedure: str, args: Mapping[str, Any], tolerance: float | None = None, force: Mapping[str, str] | None = None
+    ) -> Result:
         """An argument that is None is left out."""
         selection = self.selection
         args = {"data": selection.dataset.name, "where": selection.cohort()} | dict(args)
@@ -77,7 +79,7 @@ class Call:
         if current := _able.CURRENT.get():
             current.question = question
         try:
-            result = question.result = self.snapshot.run(f"library:{procedure}", selection.datasets_read, given, tolerance=tolerance)
+            result = question.result = self.snapshot.run(f"library:{procedure}", selection.datasets_read, given, tolerance=tolerance, force=force)
         except errors.LarkspurError as error:
             found = FINDING.fullmatch(error.message)
             if found and (fault := _faults.error(found[1], found[2], found[3], self._subjects, selection.where)):

@@ -49,6 +49,8 @@ class Fit(NamedTuple):
 class LinearModel(Estimator):
     max_iter: int = 100
 
+    stderr_is_approximate_ = False
+
     @restarting
     def fit(
         self,
@@ -102,6 +104,8 @@ class LinearModel(Estimator):
             model._keep_fit(selection, result, encoders, count)
             first, last = last, last + len(model.feature_names_) + 1
             model._keep_coefficients(result["coefficients"][first:last], f" without fold {member + 1}" if folds else "")
+            has_hessian = result.args.get("hessian", True) and ("model_pairs" not in result or result["model_pairs"][member].item())
+            model.stderr_is_approximate_ = not has_hessian and not np.isnan([*model.coef_stderr_, model.intercept_stderr_]).all()
             used = [encoder.variable for encoder in encoders]
             model.across_sites_ = len({selection.sites(variable) for variable in [label, *used]}) > 1
             model.in_job_ = {
@@ -117,12 +121,15 @@ class LinearModel(Estimator):
     def summary(self) -> Any:
         """The coefficients, with standard errors and two-sided tests by the normal law. The intercept comes last.
 
-        Where a standard error is not known, it and its test are NaN.
+        Where a standard error is not known, it and its test are NaN. Where the sites withheld part of the Hessian, a further
+        column "approximate" marks those that rest on an estimate of it.
         """
         self._require_fit()
         estimate, error = np.append(self.coef_, self.intercept_), np.append(self.coef_stderr_, self.intercept_stderr_)
         columns = {"coefficient": estimate, "std_error": error, "z": estimate / error}
         columns["p_value"] = np.array([math.erfc(abs(z) / math.sqrt(2)) for z in columns["z"]])
+        if self.stderr_is_approximate_:
+            columns["approximate"] = ~np.isnan(error)
         return table(columns, [*self.feature_names_, "intercept"])
 
     def decision_function(self, X: Any) -> Matrix:
@@ -296,8 +303,10 @@ class LinearModel(Estimator):
         return self._run_glm(call, procedure, rows, args)
 
     def _run_glm(self, call: Call, procedure: str, rows: Mapping[str, Any], args: Arguments) -> Result:
+        # A table of moments would have cells withheld, and each way round that takes a further round trip.
+        force = None if args.get("hessian", True) else {"gram": "scan"}
         try:
-            return call.run(procedure, {**rows, **args, "tolerance": self.tolerance}, self.tolerance)
+            return call.run(procedure, {**rows, **args, "tolerance": self.tolerance}, self.tolerance, force)
         except errors.ScriptError as error:
             if UNDETERMINED in error.message:
                 raise errors.NumericallyUnstable(UNDETERMINED, UNSTABLE, job_id=error.job_id) from None

@@ -66,10 +66,11 @@ class Snapshot:
         args: "Arguments | None" = None,
         *,
         tolerance: float | None = None,
+        force: Mapping[str, str] | None = None,
     ) -> Result:
         """`datasets` are those of the catalog that the script reads."""
         try:
-            result = self.client.run(script, args, tolerance=tolerance)
+            result = self.client.run(script, args, tolerance=tolerance, force=force)
         except (errors.Unavailable, errors.Unauthorized, errors.Cancelled):
             raise
         except errors.LarkspurError:

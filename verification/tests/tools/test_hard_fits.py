@@ -48,6 +48,9 @@ def _loans() -> pd.DataFrame:
     columns["total"] = (columns["assets"] + columns["stock"]).round(2)
     columns["reported"] = (columns["total"] + (row % 3 - 1) / 100).round(2)
     columns |= dict(zip(SHARES, random.dirichlet([2, 3, 4], ROWS).T.round(10), strict=True))
+    band = row // 2 % 4
+    tier = np.where(row % 15 == 0, band ^ 1, np.where(np.isin(row, [3, 5, 7]), band ^ 2, band))
+    columns["band"], columns["tier"] = (np.array(list("abcd"))[codes] for codes in (band, tier))
     columns["notches"] = np.where(row % 400 == 0, 4, row % 3)
     columns["lapsed"] = (noise < columns["notches"] / 2 - 1.5).astype(int)
     return pd.DataFrame(columns)
@@ -124,7 +127,7 @@ def test_weights_that_leave_nothing_to_fit_are_explained(client, class_weight, w
 
 
 def test_an_ordinary_fit_takes_a_round_trip_for_each_iteration_and_a_few_more(client):
-    for text, more in (([], 6), (TEXT, 9)):
+    for text, more in (([], 6), (TEXT, 6)):
         model = LogisticRegression(client=client).fit("loans", "y", ["x", "z", *text])
         assert model.result_.stats["round_trips"] <= model.n_iter_[0] + more
 
@@ -134,9 +137,26 @@ def test_an_optimum_of_zero_is_exact(client):
     assert not model.summary().coefficient.any()
 
 
-def test_a_fit_without_a_hessian_shows_no_tests(client):
-    summary = LogisticRegression(penalty=None, client=client).fit("loans", "y", ["x", *TEXT]).summary()
-    assert summary.coefficient.notna().all() and summary.drop(columns="coefficient").isna().all(axis=None)
+def _exact_errors(model):
+    return sm.Logit(LOANS.y, design_of(model)).fit(tol=1e-14, disp=False).bse.to_numpy()
+
+
+def test_errors_that_rest_on_an_estimated_block_are_marked(client, tmp_path):
+    exact = LogisticRegression(penalty=None, client=client).fit("loans", "y", ["x", "home"])
+    assert "approximate" not in exact.summary() and not exact.stderr_is_approximate_
+    model = LogisticRegression(penalty=None, client=client).fit("loans", "y", ["x", *TEXT])
+    model.save(tmp_path / "model.json")
+    for summary in model.summary(), larkspur.load(tmp_path / "model.json").summary():
+        assert summary.approximate.all()
+        assert_allclose(summary.std_error, _exact_errors(model), rtol=0.02)
+
+
+def test_closely_related_columns_whose_block_is_withheld_get_no_errors(client):
+    """Taken as unrelated, theirs would be less than half of what they are."""
+    model = LogisticRegression(penalty=None, client=client).fit("loans", "y", ["x", "band", "tier"])
+    errors_of = model.summary().std_error.to_numpy()
+    assert np.isnan(errors_of[1:-1]).all()
+    assert errors_of[0] == pytest.approx(_exact_errors(model)[0], rel=0.02)
 
 
 def _optimum(design, label, logistic, ridge, lasso=0):
