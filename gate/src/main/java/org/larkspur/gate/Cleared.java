@@ -13,15 +13,15 @@ public final class Cleared implements Verdict {
     private final boolean countsOutcome;
 
     Cleared(Partial partial, OptionalLong minRows) {
+        this.countsOutcome = false;
         this.partial = partial;
         this.minRows = minRows;
-        this.countsOutcome = false;
     }
 
     Cleared(Partial partial, OptionalLong minRows, boolean countsOutcome) {
+        this.countsOutcome = countsOutcome;
         this.partial = partial;
         this.minRows = minRows;
-        this.countsOutcome = countsOutcome;
     }
 
     /** Whether {@link OutcomeRules} cleared it, so that a cell may be smaller than {@link #minRows}. */
