@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.ScoreWaves;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Rounding;
@@ -64,6 +65,7 @@ public final class Lowering {
                 .flatMap(demand -> {
                     Fragment written = demand.fragment();
                     List<Demand> terms = written instanceof Fragment.LogitFit
+                                    || ScoreWaves.of(written).isPresent()
                                     || groups.together(RowExpr.datasetsOf(written.operands()))
                             ? List.of()
                             : SplitTerms.of(demand, groups, rounding);
@@ -90,14 +92,24 @@ public final class Lowering {
                     .map(found -> found.asFit(fit));
             return new Aggregate(origin, fit, gradient, Set.of(), List.of(), Optional.empty(), joined);
         }
+        Optional<ScoreWaves> waves = ScoreWaves.of(written);
+        if (waves.isPresent() && !groups.together(RowExpr.datasetsOf(written.operands()))) {
+            // The gradient with the same score needs the same of the sites, so a refusal is that of the gradient.
+            Fragment gradient = waves.get().gradient().fragment();
+            Optional<JoinLogit.Joined> joined = allowed(gradient).flatMap(_ -> joinLogit.wavesOf(waves.get()));
+            return new Aggregate(origin, written, gradient, Set.of(), List.of(), Optional.empty(), joined);
+        }
         Set<Bound> premises = new LinkedHashSet<>();
         Fragment fragment =
                 stages.contains(Stage.LOGICAL) ? rules.apply(Stage.LOGICAL, written, premises::add) : written;
-        List<SeparateSites.Piece> pieces = separateSites.apply(fragment).orElse(List.of());
+        List<SeparateSites.Piece> pieces =
+                ProductTiles.of(separateSites.apply(fragment).orElse(List.of()));
         Optional<Bilinear> bilinear = (pieces.isEmpty() ? acrossSites(fragment) : hoistGram.apply(fragment))
                 .filter(found -> !found.needs().isEmpty()
                         && found.needs().stream()
-                                .allMatch(need -> isLocal(need) || (pieces.isEmpty() && mayBeMasked(need))));
+                                .allMatch(need -> pieces.isEmpty()
+                                        ? isLocal(need) || mayBeMasked(need)
+                                        : isLocal(need) && need.fitsAtASite()));
         if (pieces.isEmpty() && stages.contains(Stage.LOGICAL)) {
             bilinear.ifPresent(found -> found.countSharedRowsOf(this::isLocal));
         }
