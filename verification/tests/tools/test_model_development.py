@@ -4,10 +4,12 @@ import larkspur
 import numpy as np
 import pandas as pd
 import pytest
+import statsmodels.api as sm
 from larkspur import LogisticRegression, errors
 from numpy.testing import assert_allclose, assert_array_equal
 from sklearn import linear_model, metrics
 
+from ...harness.command import larkspur as command
 from . import loan_book
 from .books import cluster_of
 from .credit import members
@@ -23,9 +25,14 @@ EARLY, LATE = 'issued < "2023-01-01"', 'issued >= "2023-01-01"'
 
 
 @pytest.fixture(scope="module")
-def client(tmp_path_factory):
+def cluster(tmp_path_factory):
     with cluster_of(tmp_path_factory.mktemp("development"), BOOKS, loan_book.POLICY) as cluster:
-        yield larkspur.connect(cluster.folder)
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    return larkspur.connect(cluster.folder)
 
 
 @pytest.fixture(scope="module")
@@ -134,6 +141,24 @@ def everyday_calls(client, scorecard):
         "early scorecard": lambda: logit(["rate", "score", "grade"], EARLY, encoding="woe"),
         "cross-validation": lambda: larkspur.cross_validate(scorecard, "loans", "bad", ["rate", "score"], cv=3),
     }
+
+
+def test_a_logit_with_rare_pairs_of_levels_takes_few_round_trips_and_has_marked_errors(client):
+    before = {job.id for job in client.jobs()}
+    model = LogisticRegression(penalty=None, merge_levels=True, client=client).fit("loans", "bad", COLUMNS)
+    assert sum(job.status().stats["round_trips"] for job in client.jobs() if job.id not in before) <= 20
+    fit, summary = sm.Logit(LOANS.bad, model.preprocess(LOANS).assign(one=1)).fit(tol=1e-14, disp=False), model.summary()
+    assert np.linalg.norm(summary.coefficient[:-1] - fit.params[:-1]) < 1e-9 * np.linalg.norm(fit.params[:-1])
+    assert summary.approximate.all()
+    assert_allclose(summary.std_error, fit.bse, rtol=0.02)
+
+
+def test_the_log_shows_enough_rows_behind_each_count_of_the_outcome(cluster, client):
+    events = client.only("lender-6", "lender-7").woe("loans", "rate", "bad").table.events
+    assert events.min() < 50
+    counts = [line for line in cluster.boundary_log("lender-7") if line["what"] == "partial, outcome counts"]
+    assert counts and min(line["min_rows"] or 50 for line in counts) >= 50
+    assert "Counts of a declared outcome" in command("audit", cluster.nodes["lender-7"]["boundary_log"]).stdout
 
 
 def test_under_a_tenth_of_everyday_calls_are_refused(client, scorecard):

@@ -26,7 +26,7 @@ record CountedClasses(List<RowExpr> strict, Optional<Outcome> outcome) {
      * @param others the other declared outcomes of these borrowers
      * @param widths see {@link OutcomeRules#mostBins}
      */
-    record Outcome(StoredColumn column, RowExpr cohort, List<StoredColumn> others, List<Integer> widths, int bins) {
+    record Outcome(OutcomeColumn column, RowExpr cohort, List<OutcomeColumn> others, List<Integer> widths, int bins) {
         /** Positions among its {@link #flags}. The rows in which it differs from each other outcome come last. */
         static final int EVENTS = 0;
 
@@ -35,16 +35,16 @@ record CountedClasses(List<RowExpr> strict, Optional<Outcome> outcome) {
         static final int NON_EVENTS_OF_COHORT = 3;
 
         private List<RowExpr> flags() {
-            RowExpr events = has(column, 1);
-            RowExpr nonEvents = has(column, 0);
+            RowExpr events = has(column, column.event());
+            RowExpr nonEvents = has(column, column.nonEvent());
             List<RowExpr> flags = new ArrayList<>(
                     List.of(events, nonEvents, events.zip(BinaryOp.AND, cohort), nonEvents.zip(BinaryOp.AND, cohort)));
-            others.forEach(other -> flags.add(events.zip(BinaryOp.XOR, has(other, 1))));
+            others.forEach(other -> flags.add(events.zip(BinaryOp.XOR, has(other, other.event()))));
             return flags;
         }
 
-        private static RowExpr has(StoredColumn flag, int value) {
-            return flag.recipe().zip(BinaryOp.EQUAL, RowExpr.constant(value));
+        private static RowExpr has(OutcomeColumn outcome, double value) {
+            return outcome.stored().recipe().zip(BinaryOp.EQUAL, RowExpr.constant(value));
         }
     }
 

@@ -12,13 +12,13 @@ import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
-/** Tells the owner which columns could single out a borrower although the site admits only procedures. */
+/** Tells the owner which columns could single out a borrower although the site admits only procedures, and which outcomes are none. */
 public final class ExposedColumns {
     private ExposedColumns() {}
 
     /** A line for each kind, each after a line break. The snapshot must be pinned. */
     public static String warnings(Snapshot snapshot, SitePolicy policy) {
-        return snapshot.tables().values().stream()
+        Stream<String> exposed = snapshot.tables().values().stream()
                 .filter(table -> policy.needsApprovals()
                         && policy.objectionTo(table.holding()).isEmpty())
                 .flatMap(table -> Stream.of(
@@ -36,7 +36,8 @@ public final class ExposedColumns {
                         warning(
                                 table,
                                 "an amount that is so often 0 that a level or a bin may hold only one, so a flag is safer",
-                                column -> isSparse(table.statistics(column), table.rows()))))
+                                column -> isSparse(table.statistics(column), table.rows()))));
+        return Stream.concat(exposed, OutcomeColumn.warnings(snapshot, policy))
                 .sorted()
                 .collect(Collectors.joining());
     }

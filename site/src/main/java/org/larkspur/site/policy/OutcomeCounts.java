@@ -33,8 +33,8 @@ import org.larkspur.site.store.Snapshot;
  * goes to the scan and the gate.
  */
 final class OutcomeCounts {
-    /** The outcome's values, by their positions among the rows that a fragment is tried on. */
-    private static final double[] VALUES = {1, 0, Double.NaN};
+    /** An event, a non-event and a missing cell. */
+    private static final int KINDS = 3;
 
     /** A value of a column, and the group that it lies in. */
     private record Point(double value, int group) {}
@@ -57,8 +57,8 @@ final class OutcomeCounts {
                 .findFirst()
                 .filter(column -> read.size() == 1 && isOutcome(column))
                 .filter(column -> {
-                    Matrix values =
-                            valuesOf(List.of(flag), (_, row) -> VALUES[row], 2).get(flag);
+                    Matrix values = valuesOf(List.of(flag), (_, row) -> valueOf(column, row), 2)
+                            .get(flag);
                     return (values.get(0, 0) == 0) != (values.get(1, 0) == 0);
                 });
     }
@@ -68,11 +68,11 @@ final class OutcomeCounts {
                 .filter(column -> !column.equals(outcome))
                 .toList();
         return new CountedClasses.Outcome(
-                outcome,
+                declared(outcome).orElseThrow(),
                 rows.declared().stream()
                         .sorted(Comparator.comparing(RowExpr::lineage))
                         .reduce(RowExpr.ONE, (some, more) -> some.zip(BinaryOp.AND, more)),
-                others.stream().filter(this::isOutcome).toList(),
+                others.stream().flatMap(other -> declared(other).stream()).toList(),
                 others.stream().map(this::mostBinsOf).toList(),
                 site.outcomeRules().bins());
     }
@@ -157,7 +157,8 @@ final class OutcomeCounts {
                                 division,
                                 classes))
                         .ifPresent(groups -> certified.put(by, groups)));
-        if (!site.certificates().missing().isEmpty()
+        if (mayBeInfinite(outcome, division)
+                || !site.certificates().missing().isEmpty()
                 || !certified.values().stream().allMatch(CertifiedGroups::countsOutcome)) {
             return Optional.empty();
         }
@@ -179,9 +180,11 @@ final class OutcomeCounts {
                 recipes,
                 (column, row) -> {
                     List<Point> own = points.getOrDefault(Optional.of(column), List.of(new Point(0, 0)));
-                    return column.equals(outcome) ? VALUES[row / most] : own.get(row % most % own.size()).value;
+                    return column.equals(outcome)
+                            ? valueOf(outcome, row / most)
+                            : own.get(row % most % own.size()).value;
                 },
-                VALUES.length * most);
+                KINDS * most);
 
         Set<Integer> kinds = new HashSet<>();
         List<OutcomeRules.Count> counts = new ArrayList<>();
@@ -198,7 +201,7 @@ final class OutcomeCounts {
                             : values.get(sides.getFirst()).get(row, cell.left)
                                     * values.get(sides.getLast()).get(row, cell.right);
                     if (term != 0) {
-                        kinds.add(term == 1 ? kind : VALUES.length);
+                        kinds.add(term == 1 ? kind : KINDS);
                         isTaken = true;
                     }
                 }
@@ -281,11 +284,27 @@ final class OutcomeCounts {
                 .collect(Collectors.toSet());
     }
 
-    /** A partner's outcome stays strict, since each lender's range is a part of its own. */
     private boolean isOutcome(StoredColumn column) {
-        return site.segments().isOutcome(column)
-                && !snapshot.isLinked(column.dataset())
-                && (column.isFlagIn(snapshot) || column.declarationIn(snapshot).kind() == Column.Kind.BOOLEAN);
+        return declared(column).isPresent();
+    }
+
+    private Optional<OutcomeColumn> declared(StoredColumn column) {
+        return site.segments().isOutcome(column) ? OutcomeColumn.of(column, snapshot) : Optional.empty();
+    }
+
+    private double valueOf(StoredColumn outcome, int kind) {
+        OutcomeColumn own = declared(outcome).orElseThrow();
+        return kind == 0 ? own.event() : kind == 1 ? own.nonEvent() : Double.NaN;
+    }
+
+    /** A number's statistics do not tell its missing cells from infinite ones, which a test may take for events. */
+    private boolean mayBeInfinite(StoredColumn outcome, Division division) {
+        return outcome.gapsIn(snapshot) > 0
+                && outcome.declarationIn(snapshot).kind() == Column.Kind.NUMBER
+                && site.certificates()
+                        .of(site.subjectOf(outcome.recipe(), Optional.empty(), division, CountedClasses.NONE))
+                        .filter(CertifiedGroups::summable)
+                        .isEmpty();
     }
 
     private int mostBinsOf(StoredColumn column) {
