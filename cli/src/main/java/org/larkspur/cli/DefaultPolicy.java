@@ -1,6 +1,5 @@
 package org.larkspur.cli;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -32,8 +31,8 @@ public final class DefaultPolicy {
         SitePolicy policy;
         try {
             policy = SitePolicy.read(file);
-        } catch (JsonProcessingException e) {
-            throw new IOException(file + " cannot be read, so nothing was published: " + e.getOriginalMessage(), e);
+        } catch (IOException e) {
+            throw new IOException(file + " cannot be read, so nothing was published.\n" + e.getMessage(), e);
         }
         Set<String> scripts = new HashSet<>(policy.scripts());
         if (scripts.remove(SitePolicy.ANY_WHILE_GENERATED)) {
