@@ -27,6 +27,9 @@ final class LoopCut {
     /** A value that ends under this share of its peak is taken for a residual or a step. */
     private static final double DIED_AWAY = 1.0 / 64;
 
+    /** One under this share has converged. */
+    private static final double VANISHED = 0x1p-30;
+
     private final BiFunction<Rounding.LoopStep, Matrix, List<Matrix>> counterparts;
     private boolean hadDigits;
     private double firstRadius;
@@ -48,6 +51,10 @@ final class LoopCut {
             firstRadius =
                     Arrays.stream(ranges.radii(ranges.full()).values()).max().orElse(0);
         }
+    }
+
+    boolean hasVanished(RangedMatrix ranges) {
+        return hadDigits && largestOf(ranges.value().values()) < VANISHED * peak;
     }
 
     RangedMatrix of(RangedMatrix ranges) {

@@ -132,6 +132,11 @@ public final class RangeTracker {
             return cut;
         }
 
+        /** Whether it is a single number, and a loop has driven it down to next to nothing. */
+        private boolean hasVanished() {
+            return inLoop && restsOnLoop && ranges != null && ranges.size() == 1 && loopCut.hasVanished(ranges);
+        }
+
         /** Its memory, in doubles. */
         long cells() {
             long ends = ranges == null ? 0 : (ranges.kink().arePoints() ? 3L : 5L) * ranges.size() * (inLoop ? 2 : 1);
@@ -196,7 +201,7 @@ public final class RangeTracker {
                 }
             }
         } else if (node.value instanceof Matrix result) {
-            computed(node, track, atATie(node).orElse(inputs), result);
+            computed(node, track, atATie(node).or(() -> ofASolversStep(node)).orElse(inputs), result);
         } else if (node.value instanceof Boolean) {
             if (observer.proves()
                     && Arrays.stream(inputs)
@@ -222,6 +227,20 @@ public final class RangeTracker {
         boolean tied = approachOf(node.track).tiesAtOnce(ruled.operator(), sides);
         node.track.tied |= tied;
         return tied ? Optional.of(sides) : Optional.empty();
+    }
+
+    /**
+     * If an inner loop divides two numbers that have both vanished: their ranges, cut as in its later turns. Conjugate gradient finds
+     * its first step so, when Newton's method hands it a gradient that is only rounding.
+     */
+    private static Optional<RangedMatrix[]> ofASolversStep(Lazy<?> node) {
+        boolean isStep = node.recipe instanceof RangeRule.Ruled ruled
+                && ruled.operator() == BinaryOp.DIVIDE
+                && node.track.nest.depth() > 1
+                && Arrays.stream(node.inputs).allMatch(input -> input.track != null && input.track.hasVanished());
+        return isStep
+                ? Optional.of(inputsOf(node, input -> input.track.loopCut.of(rangesOf(input, node.track))))
+                : Optional.empty();
     }
 
     private Approach approachOf(Track track) {
