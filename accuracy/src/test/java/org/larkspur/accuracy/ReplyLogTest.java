@@ -42,14 +42,28 @@ class ReplyLogTest {
         assertThat(ask(log, sumOf(1), sumOf(2))).containsExactly(1.0, 3.0);
     }
 
+    @Test
+    void andThoseOfTheFirstTwoPerturbedRunsWhichCloseCallsRepeat() throws InterruptedException {
+        ReplyLog log = new ReplyLog(counting, 100);
+        ask(log, sumOf(1));
+        ask(log, new Asker.Perturbed(2), sumOf(2));
+        ask(log, new Asker.Perturbed(1), sumOf(3));
+        assertThat(ask(log, new Asker.Perturbed(4), sumOf(2), sumOf(3))).containsExactly(4.0, 3.0);
+    }
+
     private static Question sumOf(double constant) {
         Fragment sum = new Fragment.Sums(new Cohort(new DatasetName("loans"), List.of()), RowExpr.constant(constant));
         return new Question(sum, List.of(new SiteId("north")), CallSite.of(1, sum));
     }
 
     private static List<Double> ask(ReplySource source, Question... questions) throws InterruptedException {
+        return ask(source, Asker.OWN, questions);
+    }
+
+    private static List<Double> ask(ReplySource source, Asker asker, Question... questions)
+            throws InterruptedException {
         List<Round.Request> requests = Arrays.stream(questions)
-                .map(question -> new Round.Request(question, Asker.OWN))
+                .map(question -> new Round.Request(question, asker))
                 .toList();
         return source.answer(new Round(requests, List::of)).stream()
                 .map(combined -> ((Reply.Value) combined.reply()).cells().get(0, 0))

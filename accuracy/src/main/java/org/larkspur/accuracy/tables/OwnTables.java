@@ -1,6 +1,7 @@
 package org.larkspur.accuracy.tables;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -99,19 +100,17 @@ public final class OwnTables {
 
     /** The nearest, since the script may have several that differ only in their numbers. */
     Optional<Twin> twinOf(Fragment perturbed, Draw draw) {
-        Optional<Twin> nearest = Optional.empty();
-        for (Fragment own : tables) {
-            if (areAlike(own, perturbed)) {
-                Design design = designOf(columnsOf(own));
-                Design theirs = hasColumnsOf(own, perturbed) ? design : Design.of(columnsOf(perturbed));
-                Optional<Twin> twin = CellErrors.between(design, theirs, isExact, draw.amplification())
-                        .map(errors -> new Twin(own, errors));
-                nearest = twin.isPresent() && (nearest.isEmpty() || distance(twin.get()) < distance(nearest.get()))
-                        ? twin
-                        : nearest;
-            }
+        List<Fragment> alike =
+                tables.stream().filter(own -> areAlike(own, perturbed)).toList();
+        if (alike.isEmpty()) {
+            return Optional.empty();
         }
-        return nearest;
+        Design theirs = designs.find(columnsOf(perturbed)).orElseGet(() -> Design.of(columnsOf(perturbed)));
+        return alike.stream()
+                .flatMap(own -> CellErrors.between(designOf(columnsOf(own)), theirs, isExact, draw.amplification())
+                        .map(errors -> new Twin(own, errors))
+                        .stream())
+                .min(Comparator.comparingDouble(OwnTables::distance));
     }
 
     private static double distance(Twin twin) {
