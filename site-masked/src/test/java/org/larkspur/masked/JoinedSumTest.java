@@ -53,6 +53,7 @@ import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.testing.KnownIssue;
 
 /** A lender, a partner and a dealer over real TLS, under a coordinator that the test plays, and that does not always behave. */
 @Timeout(120)
@@ -193,6 +194,30 @@ class JoinedSumTest {
 
         assertThat(maskedLines()).isEqualTo(sent);
         assertThat(waves(3, 16, 0.4, -0.7, 0, 0.5, 0).refusals()).isEmpty();
+    }
+
+    /** The class's scores are then two heaps and one row, which Prony's method reads off the waves. */
+    @Test
+    @KnownIssue(value = "J6: waves give a score that lies beside a few heaps", symptom = "one default's own value")
+    void wavesAreRefusedIfThePartnersPartIsOneNumberInAllButOneRowOfAClass() throws IOException {
+        Random random = new Random(4);
+        int odd = IntStream.range(0, rows)
+                .filter(row -> x.get(row, 2) == 1)
+                .findFirst()
+                .orElseThrow();
+        z = Cellwise.tabulate(FIRST_ROW + rows, 4, (row, _) -> {
+            boolean defaulted = row >= FIRST_ROW && x.get(row - FIRST_ROW, 2) == 1;
+            return defaulted && row != FIRST_ROW + odd ? 0.25 : random.nextDouble(0.6, 2);
+        });
+        partner.close();
+        root = Files.createDirectory(root.resolve("heaped"));
+        partner = party("partner", z);
+
+        List<Answer> refusals = stream().refusals();
+
+        assertThat(refusals.isEmpty() ? waves(0, 16, 0, -0.7, 0, 0, 0.5).refusals() : refusals)
+                .as("refusals of waves that give one default's own value")
+                .isNotEmpty();
     }
 
     @Test
