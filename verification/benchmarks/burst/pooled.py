@@ -48,7 +48,7 @@ class PooledBatch:
 
     @property
     def valid(self) -> bool:
-        return self.pass_rate >= VALID_SHARE * self.product_rate and self.disturbance <= MOST_DISTURBANCE
+        return bool(self.pass_rate >= VALID_SHARE * self.product_rate and self.disturbance <= MOST_DISTURBANCE)
 
 
 def pooled_batch(data: LoanData, jobs: list[Job], reuse: bool) -> PooledBatch:
