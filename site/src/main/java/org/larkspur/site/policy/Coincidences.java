@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
@@ -29,11 +30,15 @@ final class Coincidences {
 
     private static final long BYTES_OF_PAIRS_AT_ONCE = 2L << 20;
 
+    /** Fewer are not worth the pass that finds which gaps are the same. */
+    private static final int MANY_TESTS_OF_GAPS = 16;
+
     private final Division division;
     private final Groupings groupings;
     private final int threshold;
     private final Workspace workspace;
     private final Consumer<List<? extends Division.Tally>> count;
+    private final Supplier<PairCounts> pairCounts;
 
     /** @param count takes tallies through the division's rows */
     Coincidences(
@@ -41,7 +46,9 @@ final class Coincidences {
             Groupings groupings,
             int threshold,
             Workspace workspace,
-            Consumer<List<? extends Division.Tally>> count) {
+            Consumer<List<? extends Division.Tally>> count,
+            Supplier<PairCounts> pairCounts) {
+        this.pairCounts = pairCounts;
         this.division = division;
         this.groupings = groupings;
         this.threshold = threshold;
@@ -54,6 +61,36 @@ final class Coincidences {
      * no part is left out.
      */
     Map<RowExpr, Optional<Thin>> ofTests(Collection<RowExpr> tests) {
+        Map<RowExpr, RowExpr> standIns = standInsFor(tests);
+        Map<RowExpr, Optional<Thin>> ofStandIns = ofEach(Set.copyOf(standIns.values()));
+        Map<RowExpr, Optional<Thin>> found = new HashMap<>();
+        standIns.forEach((test, standIn) -> {
+            if (Optional.empty().equals(ofStandIns.get(standIn))) {
+                found.put(test, Optional.empty());
+            }
+        });
+        found.putAll(
+                ofEach(tests.stream().filter(test -> !found.containsKey(test)).toList()));
+        return found;
+    }
+
+    /** All the fields of an account have the same gaps. The last of them gives way to most, so if its test passes, all do. */
+    private Map<RowExpr, RowExpr> standInsFor(Collection<RowExpr> tests) {
+        Map<RowExpr, StoredColumn> gapped = new HashMap<>();
+        tests.forEach(
+                test -> ColumnSet.of(test).filter(ColumnSet::isGaps).ifPresent(set -> gapped.put(test, set.column())));
+        if (gapped.size() < MANY_TESTS_OF_GAPS) {
+            return Map.of();
+        }
+        PairCounts counts = pairCounts.get();
+        Map<RowExpr, RowExpr> standIns = new HashMap<>();
+        gapped.forEach((test, column) -> groupings
+                .lastFrom(column, other -> counts.areSame(ColumnSet.gapsOf(column), ColumnSet.gapsOf(other)))
+                .ifPresent(last -> standIns.put(test, last.recipe().map(UnaryOp.IS_NAN))));
+        return standIns;
+    }
+
+    private Map<RowExpr, Optional<Thin>> ofEach(Collection<RowExpr> tests) {
         Map<RowExpr, BitSet> divided = partsDividedBy(tests);
         Map<RowExpr, BitSet> ofFlags = partsDividedBy(divided.keySet().stream()
                 .flatMap(test -> flagsAgainst(test).stream())

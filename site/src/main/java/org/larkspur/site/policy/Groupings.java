@@ -3,7 +3,9 @@ package org.larkspur.site.policy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
@@ -49,6 +51,16 @@ final class Groupings {
         return column.hasLevelsIn(snapshot)
                 ? new Grouping.Levels(recipe, 0, 2)
                 : new Grouping.Bins(recipe, segments.cutsOf(recipe));
+    }
+
+    /** The last column that passes, of this one and those after it that have no declared segments. */
+    Optional<StoredColumn> lastFrom(StoredColumn column, Predicate<StoredColumn> passes) {
+        return inOrder.stream()
+                .map(Entry::column)
+                .filter(other -> !segments.isDeclared(other))
+                .dropWhile(other -> !other.equals(column))
+                .filter(passes)
+                .reduce((_, later) -> later);
     }
 
     /** Those to which a test of a value that is made of these columns gives way. */

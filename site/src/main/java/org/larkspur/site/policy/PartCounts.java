@@ -98,7 +98,12 @@ final class PartCounts {
 
     Coincidences coincidences(Division division, Groupings groupings, int threshold, int partsHeld) {
         return new Coincidences(
-                division, groupings, threshold, workspace, tallies -> count(division, tallies, partsHeld));
+                division,
+                groupings,
+                threshold,
+                workspace,
+                tallies -> count(division, tallies, partsHeld),
+                pairsOf(division)::counted);
     }
 
     /** Those of the tests that nearly coincide with another column's groups in some part. */

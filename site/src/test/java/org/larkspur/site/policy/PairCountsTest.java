@@ -7,6 +7,7 @@ import static org.larkspur.site.policy.WatchedSite.THRESHOLD;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -110,6 +111,24 @@ class PairCountsTest {
         assertThat(oldest.get()).isGreaterThan(25);
 
         assertThat(site.ask(incomeByGapsOf(IntStream.of(40))).answer()).isEqualTo(Refusal.NEAR_COPY);
+    }
+
+    /** Two accounts have about twenty fields each. A flag marks the gaps of the second, and one row more. */
+    @Test
+    void gapsThatManyColumnsShareAreComparedOnceAndStillKeptApartFromAFlag() throws IOException {
+        int rows = 4096;
+        int cols = 41;
+        Random random = new Random(3);
+        double[] values = random.doubles((long) rows * cols, 1, 9000).toArray();
+        for (int row = 0; row < rows; row++) {
+            Arrays.fill(values, row * cols + 1, row * cols + (row % 4 == 0 ? 20 : 1), Double.NaN);
+            Arrays.fill(values, row * cols + 20, row * cols + (row % 3 == 0 ? 40 : 20), Double.NaN);
+            values[row * cols + 40] = row % 3 == 0 || row == 1 ? 1 : 0;
+        }
+        site = new WatchedSite(root, new Matrix(rows, cols, values), "");
+
+        assertThat(site.ask(incomeByGapsOf(IntStream.range(1, 20)))).isInstanceOf(Cleared.class);
+        assertThat(site.ask(incomeByGapsOf(IntStream.range(20, 38))).answer()).isEqualTo(Refusal.NEAR_COPY);
     }
 
     private Fragment incomeByGapsOf(IntStream gapped) {
