@@ -1051,3 +1051,4 @@ One entry for each bug, under its id.
 - [6302](6302-one-trip-for-each-iteration.md) One round trip for each iteration
 - [6303](6303-room-in-a-descents-proof.md) Room in a descent's proof
 - [6500](6500-the-library-reads-certified-bins.md) The library reads certified bins, and no longer searches
+- [6402](6402-what-the-checks-cost.md) What the policy's checks cost

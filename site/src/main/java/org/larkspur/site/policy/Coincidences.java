@@ -10,8 +10,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
@@ -30,8 +32,9 @@ final class Coincidences {
 
     private static final long BYTES_OF_PAIRS_AT_ONCE = 2L << 20;
 
-    /** Fewer are not worth the pass that finds which gaps are the same. */
-    private static final int MANY_TESTS_OF_GAPS = 16;
+    private static final int TESTS_AT_ONCE = 512;
+    /** Fewer are compared row by row at once, without first finding which pairs need that. */
+    private static final int MANY_TESTS = 16;
 
     private final Division division;
     private final Groupings groupings;
@@ -79,7 +82,7 @@ final class Coincidences {
         Map<RowExpr, StoredColumn> gapped = new HashMap<>();
         tests.forEach(
                 test -> ColumnSet.of(test).filter(ColumnSet::isGaps).ifPresent(set -> gapped.put(test, set.column())));
-        if (gapped.size() < MANY_TESTS_OF_GAPS) {
+        if (gapped.size() < MANY_TESTS) {
             return Map.of();
         }
         PairCounts counts = pairCounts.get();
@@ -91,15 +94,24 @@ final class Coincidences {
     }
 
     private Map<RowExpr, Optional<Thin>> ofEach(Collection<RowExpr> tests) {
+        Map<RowExpr, Optional<Thin>> found = new HashMap<>();
+        tests.stream().gather(Gatherers.windowFixed(TESTS_AT_ONCE)).forEach(some -> found.putAll(ofSome(some)));
+        return found;
+    }
+
+    private Map<RowExpr, Optional<Thin>> ofSome(List<RowExpr> tests) {
         Map<RowExpr, BitSet> divided = partsDividedBy(tests);
+        Function<RowExpr, List<Grouping>> earlier = test -> groupings.before(columnsOf(test));
+        Function<RowExpr, List<Grouping>> rivals = divided.size() < MANY_TESTS
+                ? earlier
+                : NewestRows.leftOf(divided, earlier, division, threshold, workspace)::get;
         Map<RowExpr, BitSet> ofFlags = partsDividedBy(divided.keySet().stream()
                 .flatMap(test -> flagsAgainst(test).stream())
                 .collect(Collectors.toSet()));
         return compare(
                 divided,
                 (test, parts) -> Stream.concat(
-                        groupings.before(columnsOf(test)).stream()
-                                .map(other -> new OverlapTally(test, other, parts, threshold)),
+                        rivals.apply(test).stream().map(other -> new OverlapTally(test, other, parts, threshold)),
                         flagsAgainst(test).stream()
                                 .filter(ofFlags::containsKey)
                                 .flatMap(flag -> ofBands(test, flag, both(parts, ofFlags.get(flag))))));

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -31,6 +32,24 @@ final class GroupLists {
     private static final int MOST_BINS_OF_SUMS = 64;
     /** Stands for any other column's values. */
     private static final RowExpr ANY_TERM = RowExpr.ONE.times(Matrix.scalar(2));
+
+    private static final int COLUMNS_AT_ONCE = 8;
+
+    /** One column's list, while its groups are being joined. */
+    private record Draft(GroupedVariable subject, List<CertifiedGroup> groups, Fragment.Groups asked) {
+        boolean areLevels() {
+            return subject.codes().isPresent();
+        }
+
+        /** Whether another column is to be summed or counted by its groups. */
+        boolean meetsOthers() {
+            return asked.use() == Fragment.Groups.Use.SUMS || !subject.classes().equals(CountedClasses.NONE);
+        }
+
+        Purpose purpose() {
+            return asked.use() == Fragment.Groups.Use.SUMS ? Purpose.TRIAL_FOR_JOB : Purpose.TRIAL;
+        }
+    }
 
     private final CheckedRows site;
     private final PartJudge judge;
@@ -76,14 +95,22 @@ final class GroupLists {
         List<Boolean> summable =
                 isGuarded ? passing(sumsOf(subjects, asked), Purpose.TRIAL) : Collections.nCopies(cols, true);
         Set<Integer> fewGaps = isGuarded ? withRefusedGaps(certified, subjects, asked) : Set.of();
+        List<Draft> lists = IntStream.range(0, cols)
+                .mapToObj(col -> new Draft(
+                        subjects.get(col), new ArrayList<>(certified.get(col).groups()), asked))
+                .toList();
+        if (isGuarded && asked.use() != Fragment.Groups.Use.FACTS) {
+            lists.stream()
+                    .filter(list -> list.meetsOthers() && !list.areLevels())
+                    .gather(Gatherers.windowFixed(COLUMNS_AT_ONCE))
+                    .forEach(this::dropRefusedEdges);
+            lists.forEach(this::joinRefusedGroups);
+        }
         List<ColumnGroups> columns = new ArrayList<>();
         LongStream.Builder rows = LongStream.builder();
         for (int col = 0; col < cols; col++) {
             CertifiedGroups own = certified.get(col);
-            List<CertifiedGroup> groups = new ArrayList<>(own.groups());
-            if (isGuarded && asked.use() != Fragment.Groups.Use.FACTS) {
-                joinRefused(groups, subjects.get(col), asked);
-            }
+            List<CertifiedGroup> groups = lists.get(col).groups;
             groups.forEach(group -> rows.add(group.rows()));
             List<GroupPiece> pieces = IntStream.range(0, groups.size())
                     .boxed()
@@ -167,39 +194,41 @@ final class GroupLists {
                 .toList();
     }
 
-    private void joinRefused(List<CertifiedGroup> groups, GroupedVariable subject, Fragment.Groups asked) {
-        boolean areLevels = subject.codes().isPresent();
-        boolean meetsOthers =
-                asked.use() == Fragment.Groups.Use.SUMS || !subject.classes().equals(CountedClasses.NONE);
-        Division division = subject.division();
-        Purpose purpose = asked.use() == Fragment.Groups.Use.SUMS ? Purpose.TRIAL_FOR_JOB : Purpose.TRIAL;
-        RowExpr variable = subject.variable();
-        if (meetsOthers && !areLevels) {
-            joinWhere(groups, at -> groups.get(at).rank() >= MOST_BINS_OF_SUMS - 1, false);
-            List<Fragment> byEdges = groups.stream()
+    private void dropRefusedEdges(List<Draft> lists) {
+        List<Fragment> byEdges = new ArrayList<>();
+        for (Draft list : lists) {
+            joinWhere(list.groups, at -> list.groups.get(at).rank() >= MOST_BINS_OF_SUMS - 1, false);
+            RowExpr variable = list.subject.variable();
+            list.groups.stream()
                     .skip(1)
                     .map(group -> group.pieces().getFirst())
-                    .<Fragment>map(first -> new Fragment.Cross(
-                            asked.cohort(),
-                            first.isGaps()
-                                    ? variable.map(UnaryOp.IS_NAN)
-                                    : variable.zip(BinaryOp.LESS_OR_EQUAL, RowExpr.constant(first.floor())),
-                            ANY_TERM))
-                    .toList();
-            List<Boolean> passed = passing(byEdges, purpose);
-            joinWhere(groups, at -> !passed.get(at - 1), false);
+                    .map(first -> first.isGaps()
+                            ? variable.map(UnaryOp.IS_NAN)
+                            : variable.zip(BinaryOp.LESS_OR_EQUAL, RowExpr.constant(first.floor())))
+                    .forEach(edge -> byEdges.add(new Fragment.Cross(list.asked.cohort(), edge, ANY_TERM)));
         }
+        Iterator<Boolean> passed = passing(byEdges, lists.getFirst().purpose()).iterator();
+        for (Draft list : lists) {
+            List<Boolean> own =
+                    list.groups.stream().skip(1).map(_ -> passed.next()).toList();
+            joinWhere(list.groups, at -> !own.get(at - 1), false);
+        }
+    }
+
+    private void joinRefusedGroups(Draft list) {
+        List<CertifiedGroup> groups = list.groups;
+        Division division = list.subject.division();
         // A bin's own rows are certified, unless another declared column cuts across it.
-        boolean isOpen =
-                (meetsOthers && areLevels) || !division.withAllSegments().equals(division.parts());
+        boolean isOpen = (list.meetsOthers() && list.areLevels())
+                || !division.withAllSegments().equals(division.parts());
         while (isOpen && groups.size() > 1) {
             List<Fragment> byGroups = groups.stream()
                     .<Fragment>map(group -> new Fragment.Cross(
-                            asked.cohort(),
-                            withClasses(group.of(variable, areLevels), subject.classes()),
-                            meetsOthers ? ANY_TERM : RowExpr.ONE))
+                            list.asked.cohort(),
+                            withClasses(group.of(list.subject.variable(), list.areLevels()), list.subject.classes()),
+                            list.meetsOthers() ? ANY_TERM : RowExpr.ONE))
                     .toList();
-            List<Boolean> passed = passing(byGroups, purpose);
+            List<Boolean> passed = passing(byGroups, list.purpose());
             isOpen = passed.contains(false);
             IntUnaryOperator finerEnd = at -> at == 0
                             || (at + 1 < groups.size()
@@ -212,7 +241,7 @@ final class GroupLists {
                     .map(finerEnd)
                     .boxed()
                     .collect(Collectors.toSet());
-            joinWhere(groups, dropped::contains, areLevels);
+            joinWhere(groups, dropped::contains, list.areLevels());
         }
     }
 

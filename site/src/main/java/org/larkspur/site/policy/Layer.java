@@ -1,7 +1,6 @@
 package org.larkspur.site.policy;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +36,7 @@ record Layer(Thin place, Counts all, Counts newer, boolean hidesChanges) {
                     IntStream.range(0, counts.length).forEach(cell -> before[cell + 1] += counts[cell]);
                 }
             });
-            Arrays.parallelPrefix(before, Long::sum);
+            IntStream.range(1, before.length).forEach(cell -> before[cell] += before[cell - 1]);
             return of(histogram, before);
         }
 

@@ -9,13 +9,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
@@ -129,6 +133,37 @@ class PairCountsTest {
 
         assertThat(site.ask(incomeByGapsOf(IntStream.range(1, 20)))).isInstanceOf(Cleared.class);
         assertThat(site.ask(incomeByGapsOf(IntStream.range(20, 38))).answer()).isEqualTo(Refusal.NEAR_COPY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void theNewestRowsClearNoPairThatIsNear(int seed) throws IOException {
+        open(new Random(seed));
+        Division division = divisionOf(seed % 2 == 0, seed % 3 == 0 ? Set.of(2500L) : Set.of());
+        Groupings groupings =
+                new Groupings(columns, site.snapshot, site.approvals.segmentsOf(site.snapshot.holdings()));
+        List<Grouping> all = columns.stream().map(groupings::of).toList();
+        BitSet parts = new BitSet();
+        parts.set(0, division.parts().equals(Parts.ONE) ? 1 : 3);
+        Map<RowExpr, BitSet> tests = new HashMap<>();
+        for (StoredColumn column : columns) {
+            tests.put(column.recipe().map(UnaryOp.IS_NAN), parts);
+            DoubleStream.of(0, 17, 300, 4500)
+                    .forEach(edge ->
+                            tests.put(column.recipe().zip(BinaryOp.LESS_OR_EQUAL, RowExpr.constant(edge)), parts));
+        }
+
+        Map<RowExpr, List<Grouping>> left = NewestRows.leftOf(tests, _ -> all, division, THRESHOLD, workspace);
+
+        int[] near = new int[1];
+        left.forEach((test, open) -> all.forEach(other -> {
+            OverlapTally overlap = new OverlapTally(test, other, parts, THRESHOLD);
+            division.count(List.of(overlap), parts.cardinality(), workspace, _ -> Optional.empty());
+            assertThat(overlap.near().isEmpty() || open.contains(other)).isTrue();
+            near[0] += overlap.near().isEmpty() ? 0 : 1;
+        }));
+        assertThat(near[0]).isPositive();
+        assertThat(left.values().stream().mapToInt(List::size).sum()).isLessThan(tests.size() * all.size() * 9 / 10);
     }
 
     private Fragment incomeByGapsOf(IntStream gapped) {
