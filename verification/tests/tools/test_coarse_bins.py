@@ -87,6 +87,11 @@ def test_a_level_that_is_thin_in_a_segment_joins_its_neighbour_and_not_the_large
     assert list(client.means("loans", "debt", by="region", where=LONG).index) == ["east", "south | west"]
 
 
+def test_a_cohort_has_no_bin_for_a_level_that_only_other_segments_have(client):
+    assert list(client.histogram("loans", "term", where=LONG).index) == ["long"]
+    assert list(client.means("loans", "debt", by="term", where=LONG).index) == ["long"]
+
+
 @pytest.mark.parametrize(
     "column, label, by", [("income", "isna(income)", "tier"), ("rent", "isna(rent)", "grade"), ("late", "late", "grade")]
 )

@@ -144,7 +144,7 @@ class LibraryBinsTest {
     @Test
     void noCohortMovesTheFixedFill() throws IOException {
         lacksDebt = row -> row == 0 || row % 10 == 1;
-        open("north", 3000);
+        open("north", 1200);
         lacksDebt = row -> row == 1;
         open("south", 1000);
 
