@@ -45,7 +45,7 @@ The round trips come from the lists. The bins and the AUC come from declaring th
 ## Wrong guesses
 
 - I kept a joined piece's mode only if all its parts had it. A large lender lists 0.98, 0.99 and 1 apart, a small one as one piece with the mode 1, and a capped column's index was refused. The mode is now the one that every lender has.
-- Quantiles asked each lender for its own bins wherever one had three times the least size. In a segment that was most columns, each a new survey: 110 s. It is now done only for a bin with a fifth of the rows, or one that hides gaps.
+- Quantiles asked each lender for its own bins wherever one had three times the least size. In a segment that was most columns, each a new survey: 110 s. It is now done only for a bin with a quarter of the rows, or one that hides gaps.
 - A heaped value's lower end was worked out in the script, as the double before it. The perturbed runs moved it. It is now a cell of the reply.
 - An edge of `psi` that lay on the midpoint of a bin was refused as unstable, and so was the logarithm of an edge at 0.
 

@@ -107,6 +107,10 @@ class MutationFuzzTest {
         try {
             pooled = script.runOn(ARGS, SmallConsortium.POOLED);
         } catch (LarkspurException named) {
+            // A function that asks about the sites themselves, such as siteRows, has no pooled value to agree with.
+            if (named.hint().equals("A pooled run has no sites.")) {
+                return false;
+            }
             assertThat(named.code())
                     .as(named.getMessage())
                     .isIn(ErrorCode.NUMERICALLY_UNSTABLE, ErrorCode.LIMIT_EXCEEDED);
