@@ -32,6 +32,8 @@ The reply is plain cells of a fixed shape, so the ledger, the replay, the gate's
 
 The round trips come from the lists. The bins and the AUC come from declaring the outcome.
 
+**Everyday calls.** `test_model_development.py` makes 57 on 300,000 such loans, and checks each against pandas. One is refused: a cross-validation, since the smallest lender has about 90 defaults for three folds. `where_able()` leaves it out.
+Three calls of `psi` were refused too, until the change below.
 
 
 ## What was lost
@@ -51,7 +53,10 @@ The round trips come from the lists. The bins and the AUC come from declaring th
 
 ## The stability index
 
-[5401](5401-psi-has-the-bins-asked-for.md) refused any edge that could not be used exactly. One that cuts a bin of at most 5% of each cohort now moves to that bin's end, with a warning.
-The rule against wide bins stays, with its probes, since no list tells how many rows lie beside a heap.
+[5401](5401-psi-has-the-bins-asked-for.md) refused any edge that could not be used exactly. One that cuts a bin of at most 20% of each cohort, which `bins=10` would accept, now moves to that bin's end, with a warning. With 5%, edges at two rates were still refused.
+
+The rule against wide bins stays, with its probes, since no list tells how many rows lie beside a heap. It refused `home`, whose levels the smallest lender pools, and a capped utilization.
+A wide bin now passes if each lender's own bins show no shift in it. By the log-sum inequality, the index over lenders and their bins together is at least that of any finer common bins, so this is a bound and no search for a shift.
+Only the rows that no lender can divide escape it, and they must be under 5% of each cohort, as beside a heap. A shift in the lenders' shares raises the bound, and the call is then refused as before.
 
 **Tests.** `GroupListTest`, `LibraryBinsTest`, `test_model_development.py`.

@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     from .client import Client
 
 WIDEN = "widen the cohorts, or leave out the smallest lender"
-NARROW = 0.05
+NARROW = 0.2
 """A wanted edge moves to an end of the certified bin that it cuts, if that holds at most this share of each cohort."""
 
 
