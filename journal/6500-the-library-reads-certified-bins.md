@@ -16,7 +16,7 @@ What it found depended on the call: `woe` with `bins=5` and with `bins=200` had 
 | **Pieces: the ranges in which a site has rows, with a group for each** | Chosen. Lists combine by joining what overlaps, with one union-find for numbers, levels and gaps. The edge is the roundest number of the empty stretch |
 | With counts | One round trip fewer. But each lender's finest counts would leave, where now only those of the common bins do |
 
-The reply is plain cells of a fixed shape, so the ledger, the replay, the gate's proof and the log needed no new type. A number costs 257 lines of six cells, 12 KB, however few it uses. Facts alone cost one line.
+The reply is plain cells of a fixed shape, so the ledger, the replay, the gate's proof and the log needed no new type. A number costs 257 lines of seven cells, 14 KB, however few it uses. Facts alone cost one line.
 
 ## Measured
 
@@ -49,6 +49,7 @@ Three calls of `psi` were refused too, until the change below.
 - I kept a joined piece's mode only if all its parts had it. A large lender lists 0.98, 0.99 and 1 apart, a small one as one piece with the mode 1, and a capped column's index was refused. The mode is now the one that every lender has.
 - Quantiles asked each lender for its own bins wherever one had three times the least size. In a segment that was most columns, each a new survey: 110 s. It is now done only for a bin with a quarter of the rows, or one that hides gaps.
 - A heaped value's lower end was worked out in the script, as the double before it. The perturbed runs moved it. It is now a cell of the reply.
+- A ratio of 0.6 is also 0.6000000000000001, and a site listed each as a heap. The accuracy check takes such values for equal, so they now share a bin.
 - An edge of `psi` that lay on the midpoint of a bin was refused as unstable, and so was the logarithm of an edge at 0.
 
 ## The stability index

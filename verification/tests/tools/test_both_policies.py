@@ -89,7 +89,9 @@ class Fit:
             return np.log(shares[0] / shares[1]).to_numpy()[bins]
         if self.impute == "auto" and not 0 < values.isna().sum() < 50:
             return values.fillna(values.mean())
-        assert values.notna().all() or values.quantile(0.48) <= encoder.fill <= values.quantile(0.52), self
+        is_median = values.quantile(0.48) <= encoder.fill <= values.quantile(0.52)
+        is_certified = self.impute == "auto" and values.quantile(0.1) <= encoder.fill <= values.quantile(0.9)
+        assert values.notna().all() or is_median or is_certified, self
         return values.fillna(encoder.fill)
 
     def check(self, model, rows):

@@ -225,7 +225,7 @@ public sealed interface Fragment {
         public static final int MOST_INTERVALS = 255;
         public static final int MOST_LEVELS = 1 << 20;
         public static final int MOST_LINES = 1 << 21;
-        public static final int CELLS_OF_A_LINE = 6;
+        public static final int CELLS_OF_A_LINE = 7;
 
         public enum Use {
             /** No groups, but only each column's gaps, its fill, and whether it can be summed. */

@@ -11,7 +11,7 @@ import org.larkspur.algebra.fragment.Fragment;
  * The answer to a {@link Fragment.Groups}, and its form as cells. Each column has the same number of lines.
  *
  * <p>Its first line says whether it is summable, has the position of its {@link ColumnGroups.Gaps} from 0, and then its fill. A line
- * for each piece follows: its group from 1, its low, high and mode, the edge above it, and its floor. The other lines are zeros.
+ * for each piece follows: its group from 1, its low, high and mode, the edge above it, its floor, and whether it is one value. The other lines are zeros.
  */
 public record GroupList(List<ColumnGroups> byColumn) {
     public GroupList {
@@ -68,20 +68,14 @@ public record GroupList(List<ColumnGroups> byColumn) {
         }
         int gaps = List.of(ColumnGroups.Gaps.values()).indexOf(column.gaps());
         List<double[]> lines = new ArrayList<>();
-        lines.add(new double[] {column.summable() ? 1 : 0, gaps, column.fill(), 0, 0, 0});
+        lines.add(new double[] {column.summable() ? 1 : 0, gaps, column.fill(), 0, 0, 0, 0});
         for (int at = 0; at < pieces.size(); at++) {
             GroupPiece piece = pieces.get(at);
             boolean isTop = at + 1 == pieces.size() || pieces.get(at + 1).isGaps();
             double edge =
-                    isTop || asked.levels() > 0 ? Double.POSITIVE_INFINITY : edgeBetween(piece, pieces.get(at + 1));
-            lines.add(new double[] {piece.group() + 1, piece.low(), piece.high(), piece.mode(), edge, piece.floor()});
+                    isTop || asked.levels() > 0 ? Double.POSITIVE_INFINITY : piece.edgeBefore(pieces.get(at + 1)).orElse(piece.high());
+            lines.add(new double[] {piece.group() + 1, piece.low(), piece.high(), piece.mode(), edge, piece.floor(), piece.isOneValue() ? 1 : 0});
         }
         return lines;
-    }
-
-    private static double edgeBetween(GroupPiece below, GroupPiece above) {
-        double top = above.isOneValue() ? above.low() : Math.nextUp(above.low());
-        double edge = RoundNumbers.between(Math.nextDown(below.high()), top);
-        return Double.isNaN(edge) ? Math.max(below.high(), -Double.MAX_VALUE) : edge + 0.0;
     }
 }

@@ -74,6 +74,12 @@ class GroupListTest {
     }
 
     @Test
+    void valuesThatDifferOnlyByRoundingShareABin() {
+        assertThat(edgesOf(site(GroupPiece.value(0, 0.6), GroupPiece.value(1, Math.nextUp(0.6)), GroupPiece.value(2, 0.7))))
+                .containsExactly(0.65);
+    }
+
+    @Test
     void aFillHoldsOnlyIfTheLendersThatNeedOneAgree() {
         ColumnGroups any = new ColumnGroups(List.of(), Gaps.MANY, NONE, true);
         ColumnGroups fifty = new ColumnGroups(List.of(), Gaps.FEW, 50, true);

@@ -58,7 +58,7 @@ final class RefusalDiagnosis {
                 .flatMap(operand -> eachColumn(
                         operand,
                         Cause.COLUMN,
-                        column -> fragment instanceof Fragment.Cross || fragment instanceof Fragment.LogitFit
+                        column -> fragment.operands().size() > 1
                                 ? new Fragment.Sums(cohort, column)
                                 : fragment.with(cohort, List.of(column))))
                 .toList());
