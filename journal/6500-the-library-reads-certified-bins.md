@@ -50,6 +50,7 @@ Three calls of `psi` were refused too, until the change below.
 - Quantiles asked each lender for its own bins wherever one had three times the least size. In a segment that was most columns, each a new survey: 110 s. It is now done only for a bin with a quarter of the rows, or one that hides gaps.
 - A heaped value's lower end was worked out in the script, as the double before it. The perturbed runs moved it. It is now a cell of the reply.
 - A ratio of 0.6 is also 0.6000000000000001, and a site listed each as a heap. The accuracy check takes such values for equal, so they now share a bin.
+- The fill was at first always the roundest number between the quartiles. For a count that reopened a leak: its bins' sums give its product with an income, and a fit then shows the gaps. Such a column keeps the value of the gaps' bin, and `"auto"` takes a certified fill only if it is typical. That is by reasoning, and no attack was run.
 - An edge of `psi` that lay on the midpoint of a bin was refused as unstable, and so was the logarithm of an edge at 0.
 
 ## The stability index

@@ -132,7 +132,10 @@ def test_a_fit_is_the_pooled_one_or_is_refused_by_name(tmp_path):
                     refused.append(error.message)
                     continue
                 fit.check(guarded, rows)
-                if "woe" not in fit.encoding.values():
+                fills = [[getattr(encoder, "fill", 0) for encoder in model._encoders] for model in (guarded, unguarded)]
+                # By default a few gaps take the certified fill, which `check` has found to be typical.
+                has_other_fill = fit.impute == "auto" and not np.allclose(*fills, rtol=1e-9, equal_nan=True)
+                if "woe" not in fit.encoding.values() and not has_other_fill:
                     fit.assert_same(figures(guarded), figures(unguarded))
     print(f"{len(refused)} of {2 * DRAWS} fits were refused:", *refused, sep="\n")
     assert len(refused) < DRAWS

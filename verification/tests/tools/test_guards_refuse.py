@@ -69,15 +69,18 @@ def logit(client, column, where=None, **options):
     return LogisticRegression(penalty=None, client=client, **options).fit("loans", "bad", [column], where=where)
 
 
-@pytest.mark.parametrize(("column", "asked"), [("insured", 1), ("income", LOANS.income.median() // 1000)])
-def test_a_few_gaps_get_no_other_fill_than_was_asked_for(client, column, asked):
+@pytest.mark.parametrize(
+    ("column", "asked", "impute"),
+    [("arrears", 0, "auto"), ("arrears", 0, "median"), ("insured", 1, "auto"), ("income", LOANS.income.median() // 1000, "median")],
+)
+def test_a_few_gaps_get_no_other_fill_than_was_asked_for(client, column, asked, impute):
     with pytest.raises(errors.TooFewRows, match=f"gaps of '{column}' cannot be filled with {asked:.0f}") as refusal:
-        logit(client, column, impute="median")
+        logit(client, column, impute=impute)
     assert 'impute="fixed"' in refusal.value.hint
 
 
-@pytest.mark.parametrize(("column", "fill"), [("arrears", 0), ("insured", 0), ("income", 20000)])
-def test_by_default_they_get_the_certified_fill_and_a_warning(client, column, fill):
+@pytest.mark.parametrize(("column", "fill"), [("fee", 100), ("income", 20000)])
+def test_by_default_they_get_a_certified_fill_that_is_typical_and_a_warning(client, column, fill):
     with pytest.warns(UserWarning, match=f"gaps of '{column}' are filled with {fill}:"):
         model = logit(client, column)
     assert model.preprocess({column: [np.nan]})[column].item() == client.usable("loans", column).fill.item() == fill
@@ -98,12 +101,12 @@ def test_a_median_that_the_sites_take_is_given(client):
 
 def test_the_fixed_fill_may_be_asked_for(client):
     model = LogisticRegression(penalty=None, impute="fixed", client=client).fit("loans", "bad", ["arrears", "bonus"])
-    assert_allclose(model.preprocess({"arrears": [np.nan], "bonus": [np.nan]}), [[0, LOANS.bonus.mean()]], rtol=1e-9)
+    assert_allclose(model.preprocess({"arrears": [np.nan], "bonus": [np.nan]}), [[3, LOANS.bonus.mean()]], rtol=1e-9)
     assert_matches_statsmodels(model, LOANS)
 
 
 def test_a_cohort_without_those_gaps_is_fitted_and_its_model_scores_none(client):
-    model = logit(client, "arrears", LONG, impute="mean")
+    model = logit(client, "arrears", LONG)
     assert_matches_statsmodels(model, LOANS[LOANS.term == "long"])
     with pytest.raises(ValueError, match="'arrears' has missing values"):
         model.predict_proba(LOANS)

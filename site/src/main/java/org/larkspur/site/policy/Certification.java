@@ -157,11 +157,21 @@ final class Certification {
         return pieces;
     }
 
-    /** The roundest number between the quartiles of the first batch, which no cohort and no append moves. */
+    /**
+     * The roundest number between the quartiles of the first batch, which no cohort and no append moves. If each value is common it
+     * is the highest, whose bin holds the gaps: beside the bins' sums, any other fill would give the sums over the gaps.
+     */
     private double fillOfNumber() {
         Distribution first =
                 Counts.of(histogram, stratum -> stratum.batch() == 0).rows();
         long present = first.in(0, grid.gapsCell());
+        int[] heaps = IntStream.range(0, grid.gapsCell())
+                .filter(cell -> isCommon(cell) && first.in(cell, cell + 1) >= threshold)
+                .toArray();
+        long heaped = Arrays.stream(heaps).mapToLong(cell -> first.in(cell, cell + 1)).sum();
+        if (heaps.length > 0 && present - heaped < threshold && Double.isFinite(grid.bounds()[heaps[heaps.length - 1]])) {
+            return grid.bounds()[heaps[heaps.length - 1]];
+        }
         DoubleStream common =
                 IntStream.range(0, grid.gapsCell()).filter(this::isCommon).mapToDouble(cell -> grid.bounds()[cell]);
         return DoubleStream.concat(DoubleStream.of(grid.edges()), common)
