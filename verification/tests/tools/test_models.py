@@ -229,7 +229,8 @@ def test_cross_validation_scores_each_row_by_a_model_that_did_not_see_it(lenders
 
 def test_chosen_edges_move_to_the_nearest_that_every_lender_accepts(lenders, frame):
     table = lenders.woe("credit_data", "Age", BAD, bins=[30, 45]).table
-    assert_allclose(table.upper[:2], [30, 45], atol=3)
+    certified = lenders.woe("credit_data", "Age", BAD, bins=1000).table.upper
+    assert table.upper.iloc[0] == 30 and abs(table.upper.iloc[1] - 45) == (certified - 45).abs().min() <= 5
     assert_array_equal(table.events, [frame.late[rows].sum() for rows in members(frame.Age, table)])
     model = LogisticRegression(encoding="woe", bins={"Age": [30, 45]}, client=lenders).fit("credit_data", BAD, ["Age"])
     assert_allclose(model.preprocess(frame).Age, table.woe @ np.array(members(frame.Age, table)), rtol=1e-12)
