@@ -3,7 +3,6 @@ package org.larkspur.site.policy;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.LongStream;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.groups.GroupList;
@@ -32,13 +31,10 @@ sealed interface Ruling {
             case Admitted own
             when other instanceof Admitted(BitSet left, BitSet right) ->
                 new Admitted(union(own.left, left), union(own.right, right));
+            // The first list is that of all the rows, and each common group is a union of its groups.
             case Listed own
-            when other instanceof Listed(var asked, GroupList list, OptionalLong smallest) ->
-                new Listed(
-                        asked,
-                        GroupList.common(asked, List.of(own.list, list)),
-                        LongStream.concat(own.smallest.stream(), smallest.stream())
-                                .min());
+            when other instanceof Listed(var asked, GroupList list, _) ->
+                new Listed(asked, GroupList.common(asked, List.of(own.list, list)), own.smallest);
             case Decided _ -> this;
             case Admitted _, Listed _ -> other;
         };
