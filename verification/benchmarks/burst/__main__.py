@@ -34,7 +34,7 @@ def parse_options() -> argparse.Namespace:
     add = parser.add_argument
     add("--rows", type=int, default=2_100_000, help="the stand-in has 2100000, and the mixes need about 200000")
     add("--seed", type=int, default=1, help="decides the data and the jobs")
-    add("--book", choices=("dense", "tape"), default="dense", help="tape has cents, counts, flags, gaps and few defaults")
+    add("--book", choices=("dense", "tape"), help="default: the tape, which is like real loans, with --approved")
     add("--caps", choices=("own", "agreed"), default="own", help="on the tape: each job draws its caps, or all agree")
     add("--mix", choices=(*MIXES, CLEANED, FITS), default="burst")
     add("--jobs", type=int, help="default: 200, but 80 for the descent mix and 30 for the fits")
@@ -53,6 +53,9 @@ def parse_options() -> argparse.Namespace:
     # from a machine under other load. Turn it on to compare builds on the same data. See journal/0047.
     add("--skip-pooled", action="store_true", help="take the pooled answers and time from an earlier run in --data")
     options = parser.parse_args()
+    if not options.book:
+        needs_dense = options.mix == CLEANED or options.lenders is not None
+        options.book, options.approved = ("dense", options.approved) if needs_dense else ("tape", True)
     options.jobs = options.jobs or {"descent": 80, FITS: 30}.get(options.mix, 200)
     if options.jobs < 3 or options.iterations < 1:
         parser.error("it takes at least 3 jobs and 1 iteration")
