@@ -1055,3 +1055,4 @@ One entry for each bug, under its id.
 - [6304](6304-a-solver-at-a-converged-gradient.md) A solver at a converged gradient
 - [6720](6720-a-second-look-at-the-waves.md) A second look at the waves
 - [6402](6402-what-the-checks-cost.md) What the policy's checks cost
+- [6001](6001-the-cost-of-one-round-trip.md) The cost of one round trip
