@@ -1053,3 +1053,4 @@ One entry for each bug, under its id.
 - [6500](6500-the-library-reads-certified-bins.md) The library reads certified bins, and no longer searches
 - [6602](6602-newton-with-withheld-blocks.md) Newton's steps, and standard errors, where blocks of the Hessian are withheld
 - [6304](6304-a-solver-at-a-converged-gradient.md) A solver at a converged gradient
+- [6305](6305-a-second-reading-of-the-shared-tables.md) A second reading of the shared tables

@@ -1,6 +1,7 @@
 package org.larkspur.site.moments;
 
 import java.util.Arrays;
+import java.util.function.DoubleBinaryOperator;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.SafeRange;
@@ -55,6 +56,7 @@ final class CorrectedTable {
                 assemble(k, l);
             }
         }
+        IntStream.range(0, width - 1).filter(k -> low(k) == high(k)).forEach(this::holdConstant);
     }
 
     /** Whether all the job's cells are numbers whose sums cannot overflow, in a cohort that has rows. A NaN that is no gap shows in the squares. */
@@ -115,6 +117,31 @@ final class CorrectedTable {
         added[k * width + l] = added[l * width + k] = size + Math.abs(ofBoth);
     }
 
+    /** A clamp may leave a column one value. About that its cells are exactly zero, and not what is left of the correction. */
+    private void holdConstant(int k) {
+        pivots[k] = low(k);
+        for (int l = 0; l < width; l++) {
+            cells[k * width + l] = cells[l * width + k] = 0;
+            added[k * width + l] = added[l * width + k] = 0;
+        }
+    }
+
+    private double low(int k) {
+        return extreme(k, shared.curves.low(places[k]), Math::min);
+    }
+
+    private double high(int k) {
+        return extreme(k, shared.curves.high(places[k]), Math::max);
+    }
+
+    /** Of the job's column, given that of its curve. */
+    private double extreme(int k, double ofCurve, DoubleBinaryOperator further) {
+        PreparedColumn column = choice.columns().get(k);
+        long gaps = shared.curves.gaps(places[k]);
+        double ofKnown = gaps == shared.curves.rows() ? column.fill() : column.apply(ofCurve, 0);
+        return gaps > 0 ? further.applyAsDouble(ofKnown, column.fill()) : ofKnown;
+    }
+
     /** About the pivots that the shared table suggests. */
     MomentSums sums() {
         return sumsOf(cells, pivots);
@@ -148,12 +175,10 @@ final class CorrectedTable {
             int col = places[k];
             PreparedColumn column = choice.columns().get(k);
             long gaps = curves.gaps(col);
-            double low = gaps == curves.rows() ? column.fill() : column.apply(curves.low(col), 0);
-            double high = gaps == curves.rows() ? column.fill() : column.apply(curves.high(col), 0);
             profile.set(
                     k,
-                    gaps > 0 ? Math.min(low, column.fill()) : low,
-                    gaps > 0 ? Math.max(high, column.fill()) : high,
+                    low(k),
+                    high(k),
                     curves.nonZero(col, column.low(), column.high()) + (column.fill() == 0 ? 0 : gaps),
                     table[k * width + k]);
         }

@@ -158,6 +158,30 @@ class SharedTablesTest {
         }
     }
 
+    @Test
+    void aColumnThatItsCapMakesConstantHasNoSpreadAtAll() {
+        SplittableRandom random = new SplittableRandom(9);
+        Matrix tape = TapeColumns.draw(random, 3000, COLS);
+        Matrix data = Cellwise.tabulate(tape.rows(), COLS, (row, col) -> switch (col) {
+            case 4 -> row % 10 > 0 ? Double.NaN : 7 + Math.exp(random.nextGaussian());
+            case 5 -> 1e30;
+            default -> tape.get(row, col);
+        });
+        try (MomentSite site = new MomentSite(folder.resolve("shared"), data)) {
+            List<Fragment.Moments> jobs = new ArrayList<>();
+            for (double cap : new double[] {9, 0.1, 0.3, 7}) {
+                double[] caps = new double[COLS];
+                Arrays.setAll(caps, col -> col == 4 || col == 5 ? cap : 1e5);
+                RowExpr capped = site.x().zip(BinaryOp.MIN, RowExpr.constant(Matrix.row(caps)));
+                jobs.add(square(above(site, 0.5), filled(capped, site.x(), RowExpr.constant(cap))));
+            }
+            List<Answer> answers = jobs.stream().map(site::answer).toList();
+
+            assertThat(unshared(site)).isOne();
+            assertAsAlone(data, jobs, answers, POOR_PIVOTS);
+        }
+    }
+
     private static boolean isWithheld(Answer table, int col) {
         return Double.isNaN(((MomentTable) table).cells().get(col, col));
     }
