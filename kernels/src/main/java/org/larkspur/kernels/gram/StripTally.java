@@ -52,8 +52,11 @@ public final class StripTally {
             VectorMask<Double> record = magnitude.compare(GT, largest);
             second = second.blend(magnitude, magnitude.compare(GT, second)).blend(largest, record);
             largest = largest.blend(magnitude, record);
-            leader = leader.blend(term, lead.compare(EQ, 0.0));
-            lead = lead.sub(counts).blend(lead.add(counts), term.compare(EQ, leader));
+            // Neither comparison waits for the other, since each row's lead must wait for the last one's.
+            VectorMask<Double> vacant = lead.compare(EQ, 0.0);
+            lead = lead.sub(counts)
+                    .blend(lead.add(counts), term.compare(EQ, leader).or(vacant));
+            leader = leader.blend(term, vacant);
         }
         contributing.intoArray(state, CONTRIBUTING);
         mass.intoArray(state, MASS);

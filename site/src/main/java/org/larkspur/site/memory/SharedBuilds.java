@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /** A cache in which the first to ask for a missing value builds it, and all who ask meanwhile wait for that build. */
@@ -90,6 +91,13 @@ public final class SharedBuilds<K, V> {
             }
         }
         built.put(key, value);
+    }
+
+    /** Says whether there was one of those. */
+    public boolean dropsOne(Predicate<K> unwanted) {
+        Optional<K> key = built.asMap().keySet().stream().filter(unwanted).findAny();
+        key.ifPresent(built::invalidate);
+        return key.isPresent();
     }
 
     public boolean dropsColdest() {

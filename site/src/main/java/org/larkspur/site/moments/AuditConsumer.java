@@ -63,6 +63,7 @@ final class AuditConsumer extends MomentConsumer<MomentAudit.Progress> {
         private final Panel left;
         private final Panel right;
         private final double[] noPivots;
+        private final boolean[] marks = new boolean[Tile.ROWS];
         private final double[] weights = new double[Panel.ROWS];
 
         ShowingAccumulator(MomentRows.Reader reader, Fragment.Moments moments, RowAudit audit) {
@@ -80,14 +81,15 @@ final class AuditConsumer extends MomentConsumer<MomentAudit.Progress> {
             }
             Optional<int[]> mattering = audit.columnsThatMatter();
             int skipped = 0;
-            for (int row = reader.load(tile); row < tile.count(); row++) {
-                double[] cells = reader.left(row);
-                if (mattering.isPresent() && isZeroIn(cells, mattering.get())) {
+            int first = reader.load(tile);
+            mattering.ifPresent(columns -> reader.markNonZeroOnTheLeft(columns, marks));
+            for (int row = first; row < tile.count(); row++) {
+                if (mattering.isPresent() && (!marks[row] || isZeroIn(reader.left(row), mattering.get()))) {
                     skipped++;
                     continue;
                 }
                 weights[left.rows()] = reader.weight(row);
-                left.add(cells, noPivots, 1);
+                left.add(reader.left(row), noPivots, 1);
                 if (right != left) {
                     right.add(reader.right(row), noPivots, 1);
                 }

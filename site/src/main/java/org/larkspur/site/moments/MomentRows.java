@@ -1,5 +1,6 @@
 package org.larkspur.site.moments;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +151,15 @@ final class MomentRows {
 
         double[] left(int row) {
             return left.read(row);
+        }
+
+        /** See {@link WideRows.Reader#markNonZero}. */
+        void markNonZeroOnTheLeft(int[] columns, boolean[] marks) {
+            if (left.reader == null) {
+                Arrays.fill(marks, true);
+            } else {
+                left.reader.markNonZero(tile, columns, marks);
+            }
         }
 
         double[] right(int row) {

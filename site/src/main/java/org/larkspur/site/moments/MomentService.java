@@ -86,11 +86,14 @@ public final class MomentService {
         this.solvers = new SolverTables(scan);
         this.queue = memory.buildQueue;
         this.evidence = new SharedBuilds<>(memory.tables, MOST_BYTES_OF_EVIDENCE, TableEvidence::bytes, () -> false);
-        this.tables =
-                new SharedBuilds<>(memory.tables, memory.tables.limit(), KeptTable::bytes, evidence::dropsColdest);
+        this.tables = new SharedBuilds<>(memory.tables, memory.tables.limit(), KeptTable::bytes, this::dropsLessUseful);
         this.shared = new SharedTables(
-                scan, overlaps, plain.slowPaths(), memory, () -> evidence.dropsColdest() || tables.dropsColdest());
+                scan, overlaps, plain.slowPaths(), memory, () -> dropsLessUseful() || tables.dropsColdest());
         this.auditSamples = new SharedBuilds<>(memory.auditSamples, AuditSample::bytes);
+    }
+
+    private boolean dropsLessUseful() {
+        return shared.dropsUnwanted() || evidence.dropsColdest();
     }
 
     /** The future stays open for as long as a build reads the request's snapshot, even if the attempt is discarded. */

@@ -2,9 +2,10 @@ package org.larkspur.site.moments;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Map;
+import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.larkspur.algebra.Lineage;
@@ -30,6 +31,7 @@ final class SharedTables {
     private static final double MOST_CHANGED = 0.1;
 
     private static final int REQUESTS_REMEMBERED = 1024;
+    private static final Duration LATELY = Duration.ofMinutes(2);
     private static final long MOST_BYTES = 64L << 20;
     private static final long MOST_BYTES_OF_BASES = 8L << 20;
 
@@ -40,6 +42,13 @@ final class SharedTables {
 
     private record TableKey(BasisKey basis, CohortName cohort, Rules rules) {}
 
+    private record Wish(BasisKey basis, Lineage design) {
+        /** Cohorts with the very same design share their rows' products without a shared table. */
+        boolean sharesOnlyCurvesWith(Wish other) {
+            return basis.equals(other.basis) && !design.equals(other.design);
+        }
+    }
+
     private final Scan scan;
     private final TableOverlaps overlaps;
     private final SlowPaths slowPaths;
@@ -48,9 +57,15 @@ final class SharedTables {
     private final SharedBuilds<TableKey, SharedTable> tables;
 
     /** The jobs' tables that are being built, or wait to be. */
-    private final Map<BasisKey, Integer> underWay = new ConcurrentHashMap<>();
+    private final Queue<Wish> underWay = new ConcurrentLinkedQueue<>();
 
-    /** The first job's table that each shared one could have served. */
+    private final Cache<BasisKey, Boolean> wantedLately = Caffeine.newBuilder()
+            .maximumSize(REQUESTS_REMEMBERED)
+            .expireAfterWrite(LATELY)
+            .executor(Runnable::run)
+            .build();
+
+    /** The first design that each shared table could have served. */
     private final Cache<TableKey, Lineage> asked = Caffeine.newBuilder()
             .maximumSize(REQUESTS_REMEMBERED)
             .executor(Runnable::run)
@@ -68,7 +83,7 @@ final class SharedTables {
 
     /**
      * Runs a job's build, once the shared table is there if it is to have one. That costs more than one job's own, so it is built
-     * only for a second job: one that wants the same curves meanwhile, or the same curves and cohort later.
+     * only for a second design: one that wants the same curves meanwhile, or the same curves and cohort later.
      */
     <V> V serve(Request request, Fragment.Moments moments, Function<Optional<Origin>, V> build) {
         Optional<CurveFamily.Choice> choice = choiceOf(moments);
@@ -82,9 +97,12 @@ final class SharedTables {
                 family.gaps().lineage(),
                 CurveBasis.Trim.of(choice.get().columns()));
         TableKey key = new TableKey(basis, request.nameOf(moments.cohort()), request.rules());
-        boolean pays = underWay.merge(basis, 1, Integer::sum) > 1;
+        Wish wish = new Wish(basis, moments.left().lineage());
+        underWay.add(wish);
+        wantedLately.put(basis, true);
         try {
-            pays |= !asked.get(key, _ -> moments.lineage()).equals(moments.lineage())
+            boolean pays = !asked.get(key, _ -> wish.design).equals(wish.design)
+                    || underWay.stream().anyMatch(wish::sharesOnlyCurvesWith)
                     || tables.ready(key).isPresent();
             Optional<Origin> origin = pays ? originOf(request, moments.cohort(), choice.get(), key) : Optional.empty();
             if (origin.isEmpty()) {
@@ -92,15 +110,21 @@ final class SharedTables {
             }
             return build.apply(origin);
         } finally {
-            underWay.computeIfPresent(basis, (_, count) -> count == 1 ? null : count - 1);
+            underWay.remove(wish);
         }
     }
 
-    /** Whether it is an X'X without weights, of columns that are computed from stored ones alone. */
+    /** Drops a table or a basis that no job has wanted lately, as those of an old version, and says whether there was one. */
+    boolean dropsUnwanted() {
+        return tables.dropsOne(key -> wantedLately.getIfPresent(key.basis) == null)
+                || bases.dropsOne(key -> wantedLately.getIfPresent(key) == null);
+    }
+
+    /** Whether it is an X'X without weights, of columns that are computed from stored ones alone, and alike in every pass. */
     static boolean isOfOwnColumns(Fragment.Moments moments) {
         return moments.symmetric()
                 && moments.weight().equals(RowExpr.ONE)
-                && MomentService.isShared(moments)
+                && RowExpr.inputsFirst(moments.roots()).stream().allMatch(RowExpr::isRepeatable)
                 && ColumnView.of(moments.left()).isEmpty();
     }
 
@@ -113,7 +137,7 @@ final class SharedTables {
 
     private Optional<Origin> originOf(Request request, Cohort cohort, CurveFamily.Choice choice, TableKey key) {
         Optional<WideRows> curves = WideRows.of(choice.family().curves(), request);
-        if (curves.isEmpty() || request.rows(cohort.base()) == 0) {
+        if (curves.isEmpty() || request.rows(cohort.base()) < request.rules().threshold()) {
             return Optional.empty();
         }
         CurveBasis basis = tables.ready(key)

@@ -1,6 +1,8 @@
 package org.larkspur.site.scan;
 
+import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.view.ColumnView;
@@ -8,6 +10,9 @@ import org.larkspur.gate.view.ColumnView;
 /** A wide value, one row at a time and in its own order of columns. It is prepared from curves that jobs share, if it has any. */
 public final class WideRows {
     private static final int ROWS_AHEAD = 12;
+
+    /** With more than one column in so many to look at, whole rows are quicker. */
+    private static final int MOST_LOOKED_AT = 12;
 
     private final DerivedTable asWritten;
     private final Optional<PreparedTable> prepared;
@@ -60,6 +65,11 @@ public final class WideRows {
     public interface Reader {
         /** The tile's i-th row, at the start of an array that is for reading only, until the next call. */
         double[] row(Tile tile, int i);
+
+        /** Marks the tile's rows that are not zero in all these columns. It may mark others too. */
+        default void markNonZero(Tile tile, int[] columns, boolean[] marks) {
+            Arrays.fill(marks, true);
+        }
     }
 
     public WideRows.Reader newReader() {
@@ -89,6 +99,22 @@ public final class WideRows {
             stride = table.cols();
             ahead = new double[ROWS_AHEAD * stride];
             row = new double[places.length];
+        }
+
+        @Override
+        public void markNonZero(Tile next, int[] columns, boolean[] marks) {
+            boolean isQuicker = columns.length * MOST_LOOKED_AT <= places.length
+                    && Arrays.stream(columns)
+                            .allMatch(col ->
+                                    col < places.length && !table.layout().isConstant(col));
+            Arrays.fill(marks, !isQuicker);
+            int[] rows = next.panelRows().list();
+            for (int k = 0; isQuicker && k < columns.length; k++) {
+                IntToDoubleFunction cells = table.column(next, places[columns[k]]);
+                for (int i = 0; i < next.count(); i++) {
+                    marks[i] |= cells.applyAsDouble(rows[i]) != 0;
+                }
+            }
         }
 
         @Override

@@ -39,7 +39,7 @@ final class SyntheticJob {
         // As in life, a few cohorts have most of the jobs.
         this.cohort = cohort(Integer.numberOfTrailingZeros(number + 1) % COHORTS);
         this.features = switch (number % 8) {
-            case 1 -> cleaned(x);
+            case 1 -> cleaned(x, 100.5 + number);
             case 4 -> logarithms(x, LOG);
             default -> x;
         };
@@ -110,9 +110,9 @@ final class SyntheticJob {
                 });
     }
 
-    private static RowExpr cleaned(RowExpr x) {
+    private static RowExpr cleaned(RowExpr x, double cap) {
         RowExpr filled = x.map(UnaryOp.IS_NAN).choose(RowExpr.ONE, x);
-        return filled.zip(BinaryOp.MAX, RowExpr.constant(-0.9)).zip(BinaryOp.MIN, RowExpr.constant(100.5));
+        return filled.zip(BinaryOp.MAX, RowExpr.constant(-0.9)).zip(BinaryOp.MIN, RowExpr.constant(cap));
     }
 
     private static RowExpr logarithms(RowExpr x, RowOp log) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,6 +156,29 @@ class SharedTablesTest {
             assertThat(answers.getLast()).isInstanceOf(Refusal.class);
             assertThat(isWithheld(answers.get(4), 4)).isTrue();
             assertAsAlone(data, jobs, answers, POOR_PIVOTS);
+        }
+    }
+
+    @Test
+    void aSiteWithTooFewRowsForItsThresholdRefusesEveryJob() {
+        try (MomentSite site = new MomentSite(folder, TapeColumns.draw(new SplittableRandom(9), 200, COLS))) {
+            for (double cap : new double[] {0.97, 0.98}) {
+                Fragment job = square(ALL, clamped(site, site.x(), 0, cap, true));
+                assertThat(site.ask(site.newAttempt(), 201, job).join()).isEqualTo(Refusal.FEW_ROWS_IN_CELL);
+            }
+        }
+    }
+
+    @Test
+    void cohortsOfOneDesignNeedNoSharedTable() {
+        try (MomentSite site = new MomentSite(folder, TapeColumns.draw(new SplittableRandom(10), 5000, COLS))) {
+            RowExpr design = clamped(site, site.x(), 0, 0.99, true);
+            together(
+                    site,
+                    Stream.of(0.2, 0.3, 0.4, 0.5)
+                            .map(bound -> square(above(site, bound), design))
+                            .toList());
+            assertThat(unshared(site)).isEqualTo(4);
         }
     }
 
