@@ -1047,3 +1047,5 @@ One entry for each bug, under its id.
 - [6101](6101-the-prepared-column-in-the-scan.md) The prepared column in the scan
 - [6301](6301-perturb-the-table-and-not-the-cells.md) Perturb the table, and not the cells
 - [6302](6302-one-trip-for-each-iteration.md) One round trip for each iteration
+- [6201](6201-one-table-for-each-curve-and-cohort.md) One table for each curve and cohort
+- [6202](6202-a-solvers-table-and-sample.md) A solver's table and sample stay its own
