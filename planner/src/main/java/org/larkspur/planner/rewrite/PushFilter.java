@@ -43,6 +43,12 @@ public final class PushFilter implements Rule {
         this.skippedRows = new SkippedRows(traits, groups);
     }
 
+    @Override
+    public void forget() {
+        filters.forget();
+        simplified.clear();
+    }
+
     /** A value changes only within a cohort. */
     @Override
     public RowExpr apply(RowExpr value) {
@@ -58,7 +64,7 @@ public final class PushFilter implements Rule {
 
     @Override
     public Fragment apply(Fragment fragment) {
-        if (fragment instanceof Fragment.Extremes || isCheapAnyway(fragment)) {
+        if (fragment instanceof Fragment.Extremes || fragment instanceof Fragment.Groups || isCheapAnyway(fragment)) {
             return fragment;
         }
         Set<RowExpr> found = Set.of();

@@ -1,5 +1,8 @@
 package org.larkspur.site.policy;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,14 +15,18 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PartRules;
+import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.policy.Findings.Kind;
 import org.larkspur.site.policy.Findings.Question;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
+import org.larkspur.site.survey.Grid;
+import org.larkspur.site.survey.GroupSurvey;
 
 /** Finds, for one check, which sets are thin in one table of one version. It reads only what no earlier check has found. */
 final class PartCounts {
@@ -34,25 +41,26 @@ final class PartCounts {
     private static final int BYTES_OF_A_PAIR = 128;
 
     private static final Kind<Census> CENSUS = Kind.small("census");
-    private static final Kind<Optional<PartTally.Thin>> THIN = Kind.small("thin");
-    private static final Kind<Boolean> PASSED = Kind.small("passed");
+    private static final Kind<Optional<Thin>> THIN = Kind.small("thin");
     private static final Kind<Long> END = Kind.small("end");
-    private static final Kind<Boolean> IS_AMOUNT = Kind.small("amount");
+    private static final Kind<BitSet> CODES = new Kind<>("codes", columns -> columns.size() / Byte.SIZE);
     private static final Kind<ColumnOrder> ORDER = new Kind<>("order", ColumnOrder::bytes);
     private static final Kind<Set<StoredColumn>> NEAR_COPIES =
             new Kind<>("near copies", columns -> (long) BYTES_OF_A_COLUMN * columns.size());
     private static final Kind<Set<Set<StoredColumn>>> RARE_PAIRS =
             new Kind<>("rare pairs", pairs -> (long) BYTES_OF_A_PAIR * pairs.size());
 
-    record Census(int partsHeld, Optional<PartTally.Thin> thin) {}
+    record Census(int partsHeld, Optional<Thin> thin) {}
 
     private final Findings findings;
     private final Workspace workspace;
+    private final Passes passes;
     private final Segments segments;
     private final Lineage declared;
     private final Map<Division, PairLookup> pairs = new HashMap<>();
 
-    PartCounts(Findings findings, Segments segments) {
+    PartCounts(Findings findings, Segments segments, Passes passes) {
+        this.passes = passes;
         this.findings = findings;
         this.workspace = findings.workspace();
         this.segments = segments;
@@ -62,7 +70,7 @@ final class PartCounts {
     /** Whether each part has no rows or so many, in all and since each earlier version. */
     Census census(Division division, int least) {
         if (division.withAllSegments().count() > MOST_PARTS) {
-            return new Census(0, Optional.of(new PartTally.Thin(0, 0, false)));
+            return new Census(0, Optional.of(new Thin(0, 0, false)));
         }
         return findings.read(CENSUS.about(division.lineage(), least), () -> {
             PartTally all = new PartTally(SummedSet.ALL, division, new PartRules(least), 0);
@@ -72,7 +80,7 @@ final class PartCounts {
     }
 
     /** @param lowestRow the lowest that must be counted of each set */
-    Map<SummedSet, PartTally.Thin> thinAmong(
+    Map<SummedSet, Thin> thinAmong(
             Set<SummedSet> sets,
             ToLongFunction<SummedSet> lowestRow,
             Division division,
@@ -88,40 +96,20 @@ final class PartCounts {
         });
     }
 
-    /** Those of the splits that some part does not allow. */
-    Map<Split, PartTally.Thin> refusedAmong(Set<Split> splits, Division division, int threshold, int partsHeld) {
-        Lineage context = division.ofAllParts().lineage();
-        return remembered(
-                splits,
-                split -> THIN.about(
-                        Lineage.of("split").add(context).add(split.lineage()).build(), threshold),
-                open -> {
-                    Map<Split, Optional<PartTally.Thin>> found = new HashMap<>();
-                    for (List<Split> own : open.stream()
-                            .collect(Collectors.groupingBy(Split::variable))
-                            .values()) {
-                        try (SplitTally tally = new SplitTally(own, division, threshold, partsHeld, workspace)) {
-                            own.forEach(split -> found.put(split, tally.objectionTo(split)));
-                        }
-                    }
-                    return found;
-                });
-    }
-
     Coincidences coincidences(Division division, Groupings groupings, int threshold, int partsHeld) {
         return new Coincidences(
                 division, groupings, threshold, workspace, tallies -> count(division, tallies, partsHeld));
     }
 
     /** Those of the tests that nearly coincide with another column's groups in some part. */
-    Map<RowExpr, PartTally.Thin> coincidingAmong(
+    Map<RowExpr, Thin> coincidingAmong(
             Set<RowExpr> tests, Division division, int threshold, Supplier<Coincidences> search) {
-        Function<RowExpr, Question<Optional<PartTally.Thin>>> ofUnionsOf = questionsOf("unions", division, threshold);
+        Function<RowExpr, Question<Optional<Thin>>> ofUnionsOf = questionsOf("unions", division, threshold);
         return remembered(tests, questionsOf("test", division, threshold), open -> {
             Coincidences coincidences = search.get();
-            Function<StoredColumn, Optional<PartTally.Thin>> ofUnions =
+            Function<StoredColumn, Optional<Thin>> ofUnions =
                     column -> findings.read(ofUnionsOf.apply(column.recipe()), () -> coincidences.ofUnions(column));
-            Map<RowExpr, Optional<PartTally.Thin>> near = coincidences.ofTests(open);
+            Map<RowExpr, Optional<Thin>> near = coincidences.ofTests(open);
             near.replaceAll((test, found) ->
                     found.or(() -> Optional.of(RecipeColumn.of(test, 0).storedBeneath())
                             .filter(tested -> tested.size() == 1)
@@ -131,7 +119,7 @@ final class PartCounts {
     }
 
     /** Those of the tests of curves and ratios that nearly coincide with their own columns' groups. */
-    Map<RowExpr, PartTally.Thin> nearTheirOperands(
+    Map<RowExpr, Thin> nearTheirOperands(
             Set<RowExpr> tests, Division division, int threshold, Supplier<Coincidences> search) {
         return remembered(
                 tests,
@@ -139,22 +127,21 @@ final class PartCounts {
                 open -> search.get().ofCurves(open));
     }
 
-    private Function<RowExpr, Question<Optional<PartTally.Thin>>> questionsOf(
-            String kind, Division division, int threshold) {
+    private Function<RowExpr, Question<Optional<Thin>>> questionsOf(String kind, Division division, int threshold) {
         Lineage context = Lineage.of(kind).add(division.lineage()).add(declared).build();
         return recipe -> THIN.about(
                 Lineage.of("coincidence").add(context).add(recipe.lineage()).build(), threshold);
     }
 
     /** @param search is given those of which nothing is known. It may leave out any that it has no objection to */
-    private <T> Map<T, PartTally.Thin> remembered(
+    private <T> Map<T, Thin> remembered(
             Set<T> subjects,
-            Function<T, Question<Optional<PartTally.Thin>>> questionOf,
-            Function<List<T>, Map<T, Optional<PartTally.Thin>>> search) {
-        Map<T, PartTally.Thin> thin = new HashMap<>();
-        Map<T, Question<Optional<PartTally.Thin>>> open = new LinkedHashMap<>();
+            Function<T, Question<Optional<Thin>>> questionOf,
+            Function<List<T>, Map<T, Optional<Thin>>> search) {
+        Map<T, Thin> thin = new HashMap<>();
+        Map<T, Question<Optional<Thin>>> open = new LinkedHashMap<>();
         for (T subject : subjects) {
-            Question<Optional<PartTally.Thin>> question = questionOf.apply(subject);
+            Question<Optional<Thin>> question = questionOf.apply(subject);
             findings.known(question)
                     .ifPresentOrElse(
                             known -> known.ifPresent(place -> thin.put(subject, place)),
@@ -162,9 +149,9 @@ final class PartCounts {
         }
         if (!open.isEmpty()) {
             workspace.require(ColumnReader.BYTES);
-            Map<T, Optional<PartTally.Thin>> found = search.apply(List.copyOf(open.keySet()));
+            Map<T, Optional<Thin>> found = search.apply(List.copyOf(open.keySet()));
             open.forEach((subject, question) -> {
-                Optional<PartTally.Thin> own = found.getOrDefault(subject, Optional.empty());
+                Optional<Thin> own = found.getOrDefault(subject, Optional.empty());
                 findings.keep(question, own);
                 own.ifPresent(place -> thin.put(subject, place));
             });
@@ -177,20 +164,7 @@ final class PartCounts {
     }
 
     private PairLookup pairsOf(Division division) {
-        return pairs.computeIfAbsent(division.plain(), plain -> new PairLookup(findings, plain, segments));
-    }
-
-    /** Whether a sum of this {@link ScoreShape} has passed the whole rule. */
-    boolean hasPassed(Lineage shape, PartRules rules) {
-        return findings.known(passing(shape, rules)).isPresent();
-    }
-
-    void notePassed(Lineage shape, PartRules rules) {
-        findings.keep(passing(shape, rules), true);
-    }
-
-    private Question<Boolean> passing(Lineage shape, PartRules rules) {
-        return PASSED.about(Lineage.of("shape").add(shape).add(declared).build(), rules.threshold());
+        return pairs.computeIfAbsent(division.plain(), plain -> new PairLookup(findings, plain, segments, passes));
     }
 
     /** Without the batches that came after the cohort's last row. */
@@ -249,23 +223,47 @@ final class PartCounts {
         });
     }
 
-    boolean isAmount(Table table, int column) {
-        return findings.read(IS_AMOUNT.about(column, 0), () -> {
-            Set<Double> values = new HashSet<>();
-            if (!Segments.hasLevels(table.holding().schema().columns().get(column))
-                    && !table.statistics(column).isFlag(table.rows())) {
-                ColumnReader.readWhile(table, List.of(column), workspace, cells -> {
-                    DoubleStream.of(cells.get(column)).forEach(values::add);
-                    return areCodes(values);
-                });
-            }
-            return !areCodes(values);
-        });
+    boolean isAmount(StoredColumn column, Snapshot snapshot) {
+        return !column.hasLevelsIn(snapshot)
+                && !(mayBeCode(column, snapshot)
+                        && findings.read(CODES.about(0, 0), () -> codesIn(column.tableIn(snapshot), snapshot))
+                                .get(column.index()));
     }
 
-    private static boolean areCodes(Set<Double> values) {
-        return values.size() <= MOST_CODES
-                && values.stream()
-                        .allMatch(value -> value.isNaN() || (value % 1 == 0 && Math.abs(value) <= LARGEST_CODE));
+    private static boolean mayBeCode(StoredColumn column, Snapshot snapshot) {
+        ColumnStatistics cells = column.tableIn(snapshot).statistics(column.index());
+        return !column.hasLevelsIn(snapshot)
+                && (cells.nonFinite() == column.tableIn(snapshot).rows()
+                        || (cells.size() <= LARGEST_CODE && cells.min() % 1 == 0 && cells.max() % 1 == 0));
+    }
+
+    /** One pass settles all the table's columns. */
+    private BitSet codesIn(Table table, Snapshot snapshot) {
+        List<StoredColumn> columns = StoredColumn.allOf(table.holding())
+                .filter(column -> mayBeCode(column, snapshot))
+                .toList();
+        Grid grid = Grid.ofWholeNumbers(LARGEST_CODE);
+        Cohort all = Cohort.allOf(table.holding().dataset());
+        GroupSurvey survey = passes.take(
+                all,
+                new GroupSurvey.Plan(
+                        all,
+                        StoredColumn.sideBySide(columns),
+                        new ArrayList<>(Collections.nCopies(columns.size(), grid)),
+                        List.of(),
+                        Division.wholeOf(snapshot, table).strata())::consumer);
+        BitSet codes = new BitSet();
+        for (int at = 0; at < columns.size(); at++) {
+            Distribution rows =
+                    Layer.Counts.of(survey.histogramOf(at), _ -> true).rows();
+            int[] held = IntStream.range(0, grid.cells())
+                    .filter(cell -> rows.in(cell, cell + 1) > 0)
+                    .toArray();
+            codes.set(
+                    columns.get(at).index(),
+                    held.length <= MOST_CODES
+                            && IntStream.of(held).allMatch(cell -> cell == grid.gapsCell() || grid.isOneValue(cell)));
+        }
+        return codes;
     }
 }
