@@ -13,6 +13,7 @@ import static org.larkspur.site.moments.TapeColumns.someOf;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -104,6 +105,29 @@ class SharedTablesTest {
                                     ((MomentTable) answer).cells().values())
                             .anyMatch(Double::isNaN));
             assertAsAlone(data, jobs, answers, POOR_PIVOTS);
+        }
+    }
+
+    /** Logarithms stand beside plain columns and a ratio, in another order in each job. */
+    @Test
+    void curvesOfSeveralKindsShareOneTable() {
+        SplittableRandom random = new SplittableRandom(11);
+        Matrix data = TapeColumns.draw(random, 5000, COLS);
+        try (MomentSite site = new MomentSite(folder.resolve("shared"), data)) {
+            RowExpr ratio = site.x().select(4).zip(BinaryOp.DIVIDE, site.x().select(14));
+            List<Fragment.Moments> jobs = new ArrayList<>();
+            for (int job = 0; job < 4; job++) {
+                List<RowExpr> parts = new ArrayList<>(List.of(
+                        logged(site.x().select(someOf(random, COLS / 2 + 9))),
+                        clamped(site, site.x().select(someOf(random, COLS)), 0, 0.96 + job / 100.0, job < 2),
+                        clamped(site, ratio, 0, 0.96 + job / 100.0, false)));
+                Collections.rotate(parts, job);
+                jobs.add(square(above(site, 0.1), RowExpr.concat(parts)));
+            }
+            List<Answer> answers = jobs.stream().map(site::answer).toList();
+
+            assertThat(unshared(site)).isOne();
+            assertAsAlone(data, jobs, answers, 1e-13);
         }
     }
 
