@@ -144,12 +144,13 @@ public final class Pivots {
             return misplaced(sums.left(), col) || sums.about(col, left[col], col, right[col]) < leastKept * added;
         }
 
+        /** @param addedBefore however small it is, since what it leaves of an empty cell must not pass for a sum */
         boolean cancels(int i, int j, double addedBefore) {
             double added = addedBefore + sums.addedByMove(i, left[i], j, right[j]);
             double kept = Math.abs(sums.about(i, left[i], j, right[j]));
             return (left[i] == 0 && right[j] == 0 && sums.oneSigned(i, j))
                     ? kept < LEAST_KEPT_OF_ONE_SIGN * added
-                    : kept < ReleaseGate.CANCELLED * added && added > leftSizes[i] * rightSizes[j];
+                    : kept < ReleaseGate.CANCELLED * (added > leftSizes[i] * rightSizes[j] ? added : addedBefore);
         }
     }
 
