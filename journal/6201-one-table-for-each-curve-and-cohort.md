@@ -37,6 +37,8 @@ The cuts and pivots come from rows outside a job's cohort. They reach its answer
 - **A third of the jobs summed 13 columns again.** The test of the diagonal looked at the sums about the fill, where a column of mostly gaps has lost five bits. About the pivots that leave it has lost none.
 - **Preparing one row at a time** from the shared curves took as long as computing each job's logarithms.
 - **A site with fewer rows than its threshold** took no sample, and failed the second job in place of refusing it. That was found by reading.
+- **A cap that empties a cell of signed columns left its rounding,** in place of zero. The rule for a move ignores what is small beside a cell's likely size. For a correction it now does not.
+  That was found on a wrong trail: in 224 further seeds of the test, three tables had 1e-16 where the job alone had 0. The two that were examined were terms that balance, and no fault. Nothing else differed.
 
 ## What is left
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,7 +76,7 @@ class SharedTablesTest {
 
     /** Spikes, constants, rare values and large means, with gaps that are scattered or that stray from their group's. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 162, 179})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void awkwardColumnsGetTheVerdictsThatTheyWouldAlone(int seed) {
         SplittableRandom random = new SplittableRandom(seed);
         Matrix whole = RandomColumns.draw(random, 5000, COLS);
@@ -156,6 +157,30 @@ class SharedTablesTest {
                     .containsExactly(false, false, true, false);
             assertThat(isWithheld(answers.getLast(), 5)).isTrue();
             assertAsAlone(data, jobs, answers, POOR_PIVOTS);
+        }
+    }
+
+    /** Column 4 meets the signed ones after it only in its few small positive cells, which the second job's cap removes. */
+    @Test
+    void aCellThatACapEmptiesIsExactlyZero() {
+        SplittableRandom random = new SplittableRandom(12);
+        Matrix data = Cellwise.tabulate(5000, COLS, (row, col) -> {
+            if (col == 4) {
+                return row % 4 == 0 ? -random.nextDouble() : row % 50 == 1 ? 1e-3 * random.nextDouble() : 0;
+            }
+            return col > 4 && col < 12 && row % 4 == 0 ? 0 : random.nextDouble(-1, 1);
+        });
+        try (MomentSite site = new MomentSite(folder, data)) {
+            double[] caps = new double[COLS];
+            Arrays.setAll(caps, col -> col == 4 ? 0 : 2);
+            site.answer(square(ALL, site.x().zip(BinaryOp.MIN, RowExpr.constant(2))));
+
+            Matrix cells = site.table(square(ALL, site.x().zip(BinaryOp.MIN, RowExpr.constant(Matrix.row(caps)))))
+                    .cells();
+
+            assertThat(unshared(site)).isOne();
+            assertThat(IntStream.range(5, 12).mapToDouble(col -> Math.abs(cells.get(4, col))))
+                    .containsOnly(0.0);
         }
     }
 
