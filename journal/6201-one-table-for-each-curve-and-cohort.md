@@ -11,7 +11,7 @@ The machine's load was 60 to 90 on 32 hyperthreads, so like runs differ by a fif
 | Shared tables and corrections, first attempt | 488 | |
 | Fewer columns summed again, but curves prepared one row at a time | 479 | |
 | Twelve rows at a time; the sparser column answers for a pair, and the audit skips its zeros | 299 to 374 | 750 to 850 |
-LASTROW
+| Late in an audit, only the columns in doubt are read. Their share of the profile fell from 18% to 6%, but the load was 100 to 250 | 319 to 358 | 909 |
 
 **The design aimed at 100, and this misses it.** Of the 299: shared tables 25%, corrections 30%, audits 33%, and 8% of decoding within those.
 
@@ -38,7 +38,7 @@ The cuts and pivots come from rows outside a job's cohort. They reach its answer
 - **Preparing one row at a time** from the shared curves took as long as computing each job's logarithms.
 - **A site with fewer rows than its threshold** took no sample, and failed the second job in place of refusing it. That was found by reading.
 - **A cap that empties a cell of signed columns left its rounding,** in place of zero. The rule for a move ignores what is small beside a cell's likely size. For a correction it now does not.
-  That was found on a wrong trail: in 224 further seeds of the test, three tables had 1e-16 where the job alone had 0. The two that were examined were terms that balance, and no fault. Nothing else differed.
+  That was found on a wrong trail: in 224 further seeds of the test, three tables had 1e-16 where the job alone had 0. The two that were examined were terms that balance, and no fault. Nothing else differed. The test now demands an exact zero only of a cell without terms.
 
 ## What is left
 

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
@@ -286,7 +287,7 @@ class SharedTablesTest {
                 alone.serve(data, new Snapshot(new DataVersion("v" + job), Map.of(LOANS, rows)));
                 Answer expected = alone.answer(jobs.get(job));
                 if (expected instanceof MomentTable table) {
-                    assertSame("job " + job, (MomentTable) answers.get(job), table, error);
+                    assertSame(alone, jobs.get(job), (MomentTable) answers.get(job), table, error);
                 } else {
                     assertThat(answers.get(job)).isEqualTo(expected);
                 }
@@ -295,21 +296,30 @@ class SharedTablesTest {
         }
     }
 
-    private static void assertSame(String job, MomentTable found, MomentTable expected, double error) {
+    private static void assertSame(
+            MomentSite site, Fragment.Moments job, MomentTable found, MomentTable expected, double error) {
         assertThat(found.leftPivot().values())
-                .as(job)
                 .containsExactly(expected.leftPivot().values(), within(0.0));
         Matrix cells = expected.cells();
         for (int i = 0; i < cells.rows(); i++) {
             for (int j = 0; j < cells.cols(); j++) {
                 double cell = cells.get(i, j);
-                double leeway =
-                        cell == 0 || Double.isNaN(cell) ? 0 : error * Math.sqrt(cells.get(i, i) * cells.get(j, j));
                 double own = found.cells().get(i, j);
+                boolean isExact = Double.isNaN(cell) || (cell == 0 && (own == 0 || isEmpty(site, job, expected, i, j)));
+                double leeway = isExact ? 0 : error * Math.sqrt(cells.get(i, i) * cells.get(j, j));
                 if (!(Math.abs(own - cell) <= leeway)) {
-                    assertThat(own).as("%s, cell %d, %d", job, i, j).isEqualTo(cell, within(leeway));
+                    assertThat(own).as("cell %d, %d", i, j).isEqualTo(cell, within(leeway));
                 }
             }
         }
+    }
+
+    /** Terms that only balance may leave zero in one pass, and their rounding in the next. */
+    private static boolean isEmpty(MomentSite site, Fragment.Moments job, MomentTable table, int i, int j) {
+        RowExpr offsets = RowExpr.concat(
+                List.of(job.left().zip(BinaryOp.SUBTRACT, RowExpr.constant(table.leftPivot())), RowExpr.ONE));
+        RowExpr terms = offsets.select(i).zip(BinaryOp.MULTIPLY, offsets.select(j));
+        return site.plainly(new Fragment.Sums(job.cohort(), terms.map(UnaryOp.ABS)))
+                .isZero();
     }
 }
