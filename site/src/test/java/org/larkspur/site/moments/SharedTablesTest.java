@@ -13,16 +13,20 @@ import static org.larkspur.site.moments.TapeColumns.someOf;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
@@ -106,6 +110,29 @@ class SharedTablesTest {
         }
     }
 
+    /** Logarithms stand beside plain columns and a ratio, in another order in each job. */
+    @Test
+    void curvesOfSeveralKindsShareOneTable() {
+        SplittableRandom random = new SplittableRandom(11);
+        Matrix data = TapeColumns.draw(random, 5000, COLS);
+        try (MomentSite site = new MomentSite(folder.resolve("shared"), data)) {
+            RowExpr ratio = site.x().select(4).zip(BinaryOp.DIVIDE, site.x().select(14));
+            List<Fragment.Moments> jobs = new ArrayList<>();
+            for (int job = 0; job < 4; job++) {
+                List<RowExpr> parts = new ArrayList<>(List.of(
+                        logged(site.x().select(someOf(random, COLS / 2 + 9))),
+                        clamped(site, site.x().select(someOf(random, COLS)), 0, 0.96 + job / 100.0, job < 2),
+                        clamped(site, ratio, 0, 0.96 + job / 100.0, false)));
+                Collections.rotate(parts, job);
+                jobs.add(square(above(site, 0.1), RowExpr.concat(parts)));
+            }
+            List<Answer> answers = jobs.stream().map(site::answer).toList();
+
+            assertThat(unshared(site)).isOne();
+            assertAsAlone(data, jobs, answers, 1e-13);
+        }
+    }
+
     /** The shared table has cut off a spike that the third job keeps. The last one's cap leaves ten cells of another column. */
     @Test
     void theGateJudgesEachJobsOwnCells() {
@@ -134,6 +161,30 @@ class SharedTablesTest {
         }
     }
 
+    /** Column 4 meets the signed ones after it only in its few small positive cells, which the second job's cap removes. */
+    @Test
+    void aCellThatACapEmptiesIsExactlyZero() {
+        SplittableRandom random = new SplittableRandom(12);
+        Matrix data = Cellwise.tabulate(5000, COLS, (row, col) -> {
+            if (col == 4) {
+                return row % 4 == 0 ? -random.nextDouble() : row % 50 == 1 ? 1e-3 * random.nextDouble() : 0;
+            }
+            return col > 4 && col < 12 && row % 4 == 0 ? 0 : random.nextDouble(-1, 1);
+        });
+        try (MomentSite site = new MomentSite(folder, data)) {
+            double[] caps = new double[COLS];
+            Arrays.setAll(caps, col -> col == 4 ? 0 : 2);
+            site.answer(square(ALL, site.x().zip(BinaryOp.MIN, RowExpr.constant(2))));
+
+            Matrix cells = site.table(square(ALL, site.x().zip(BinaryOp.MIN, RowExpr.constant(Matrix.row(caps)))))
+                    .cells();
+
+            assertThat(unshared(site)).isOne();
+            assertThat(IntStream.range(5, 12).mapToDouble(col -> Math.abs(cells.get(4, col))))
+                    .containsOnly(0.0);
+        }
+    }
+
     @Test
     void whatCannotBeDerivedIsSummedAloneAndAThinCohortIsRefused() {
         SplittableRandom random = new SplittableRandom(8);
@@ -155,6 +206,29 @@ class SharedTablesTest {
             assertThat(answers.getLast()).isInstanceOf(Refusal.class);
             assertThat(isWithheld(answers.get(4), 4)).isTrue();
             assertAsAlone(data, jobs, answers, POOR_PIVOTS);
+        }
+    }
+
+    @Test
+    void aSiteWithTooFewRowsForItsThresholdRefusesEveryJob() {
+        try (MomentSite site = new MomentSite(folder, TapeColumns.draw(new SplittableRandom(9), 200, COLS))) {
+            for (double cap : new double[] {0.97, 0.98}) {
+                Fragment job = square(ALL, clamped(site, site.x(), 0, cap, true));
+                assertThat(site.ask(site.newAttempt(), 201, job).join()).isEqualTo(Refusal.FEW_ROWS_IN_CELL);
+            }
+        }
+    }
+
+    @Test
+    void cohortsOfOneDesignNeedNoSharedTable() {
+        try (MomentSite site = new MomentSite(folder, TapeColumns.draw(new SplittableRandom(10), 5000, COLS))) {
+            RowExpr design = clamped(site, site.x(), 0, 0.99, true);
+            together(
+                    site,
+                    Stream.of(0.2, 0.3, 0.4, 0.5)
+                            .map(bound -> square(above(site, bound), design))
+                            .toList());
+            assertThat(unshared(site)).isEqualTo(4);
         }
     }
 
@@ -213,7 +287,7 @@ class SharedTablesTest {
                 alone.serve(data, new Snapshot(new DataVersion("v" + job), Map.of(LOANS, rows)));
                 Answer expected = alone.answer(jobs.get(job));
                 if (expected instanceof MomentTable table) {
-                    assertSame("job " + job, (MomentTable) answers.get(job), table, error);
+                    assertSame(alone, jobs.get(job), (MomentTable) answers.get(job), table, error);
                 } else {
                     assertThat(answers.get(job)).isEqualTo(expected);
                 }
@@ -222,21 +296,30 @@ class SharedTablesTest {
         }
     }
 
-    private static void assertSame(String job, MomentTable found, MomentTable expected, double error) {
+    private static void assertSame(
+            MomentSite site, Fragment.Moments job, MomentTable found, MomentTable expected, double error) {
         assertThat(found.leftPivot().values())
-                .as(job)
                 .containsExactly(expected.leftPivot().values(), within(0.0));
         Matrix cells = expected.cells();
         for (int i = 0; i < cells.rows(); i++) {
             for (int j = 0; j < cells.cols(); j++) {
                 double cell = cells.get(i, j);
-                double leeway =
-                        cell == 0 || Double.isNaN(cell) ? 0 : error * Math.sqrt(cells.get(i, i) * cells.get(j, j));
                 double own = found.cells().get(i, j);
+                boolean isExact = Double.isNaN(cell) || (cell == 0 && (own == 0 || isEmpty(site, job, expected, i, j)));
+                double leeway = isExact ? 0 : error * Math.sqrt(cells.get(i, i) * cells.get(j, j));
                 if (!(Math.abs(own - cell) <= leeway)) {
-                    assertThat(own).as("%s, cell %d, %d", job, i, j).isEqualTo(cell, within(leeway));
+                    assertThat(own).as("cell %d, %d", i, j).isEqualTo(cell, within(leeway));
                 }
             }
         }
+    }
+
+    /** Terms that only balance may leave zero in one pass, and their rounding in the next. */
+    private static boolean isEmpty(MomentSite site, Fragment.Moments job, MomentTable table, int i, int j) {
+        RowExpr offsets = RowExpr.concat(
+                List.of(job.left().zip(BinaryOp.SUBTRACT, RowExpr.constant(table.leftPivot())), RowExpr.ONE));
+        RowExpr terms = offsets.select(i).zip(BinaryOp.MULTIPLY, offsets.select(j));
+        return site.plainly(new Fragment.Sums(job.cohort(), terms.map(UnaryOp.ABS)))
+                .isZero();
     }
 }
