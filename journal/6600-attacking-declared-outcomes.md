@@ -22,6 +22,12 @@ every other column. The figure is the share of defaults found, as the mean of tw
 **Why the cuts stay open.** A budget over all of a site's cuts would depend on the order in which analysts ask, and the second smallest lender (400 defaults) could afford one declared column. Charging every part for all declared
 columns would take the smallest lender's 162 defaults to three bins again. The attack needs all 39 columns of every borrower of a lender, which is nearly the lender's own table.
 
+**On the real sites** the first four routes stayed shut (`DeclaredOutcomesTest`), but the clamp's did not. I had taken it to be closed, since an outcome times an amount is strict. But the product has
+all the part's defaults as its terms, and a clamp is no test, so `Ridge(winsorize=0.01)` and `PCA` were both answered. `ClampedTails` now counts the outcome's events beyond each clamp, in a procedure's
+linear products. A logit is left alone, since it would otherwise lose `winsorize` at every small lender. **For a flag that is not declared the route is as open as it was,** though nothing then tells which tail has one default.
+
+A number with missing cells also turned out to be no flag by its statistics, so a book with young loans would have stayed strict in silence. Such a column, and text of two levels, can now be declared.
+
 **Two departures from the design.**
 
 - *A poor part gets fewer bins, and is not refused.* The design left such a lender out. But a declaration would then lose answers that the strict rule gives, such as the default rate of a window with 60 defaults.

@@ -41,9 +41,11 @@ A product of the Hessian with many vectors would be exact, and would rebuild the
 | Certified bins, the estimate, and the two descents side by side | 11 + 31 |
 | No op swings in thousands of cells (below) | 11 + 17 |
 | Means, spreads, the label's checks and the withheld blocks are asked for together | 11 + 16 |
-| In `prepare` the label's check joins the first trip, variances take one pass, and the first pairs are probed beside them | **5 + 16** |
+| In `prepare` the label's check joins the first trip, variances take one pass, and the first pairs are probed beside them | **6 + 16** |
 
-All rows but the first ask for passes and no table of moments. On ten columns a table with withheld cells cost two more trips, for its ways round, and was no faster. The two middle rows are worked out from the steps in a site's log.
+The last row took 159 s on three cores, with cold sites and beside a whole CI. Its slopes were 1e-11 off, and its worst standard error 0.75%. With only three of the lenders it took 5 + 17.
+
+All rows but the first ask for passes and no table of moments. On ten columns a table with withheld cells cost two more trips, for its ways round, and was no faster. The third and fourth rows are worked out from the steps in a site's log.
 
 **The accuracy check doubled the job, before and after.** It follows each cell that swings 16 times, has room for 4,096, and draws eight runs if that is not enough. A loop that scattered blocks into a 97 x 97 matrix
 swung every cell, and so did BFGS's two outer products on one line. Blocks are now assigned by rows, and the update is one product. A fit with over ten BFGS iterations of so many features still pays.
@@ -59,5 +61,5 @@ So a column's errors are shown only if what BFGS has learned would move none of 
 - The second descent took the first one's untried step whatever the loss. With one row that outweighs the rest, the site refused the gradient there.
 - Stopping at 1e-10 is within the tolerance, but leaves a small coefficient fewer digits than before. So a fit of under ten iterations goes on to 1e-12.
 
-**Not mended.** The fit takes 21 round trips, and the aim was 20. `prepare`'s last one is the thorough check, set off by a near tie that is reported at the line of `groups`; I did not find its cause.
+**Not mended.** The fit takes 22 round trips, and the aim was 20. One of `prepare`'s is the thorough check, set off by a near tie that is reported at the line of `groups`; I did not find its cause.
 C21 remains. Columns that nearly depend on each other get BFGS from the first estimate alone, and no errors.

@@ -153,6 +153,16 @@ def test_a_logit_with_rare_pairs_of_levels_takes_few_round_trips_and_has_marked_
     assert_allclose(summary.std_error, fit.bse, rtol=0.02)
 
 
+def test_no_linear_fit_gives_the_amounts_of_the_few_defaults_beyond_a_clamp(client):
+    with pytest.raises(errors.TooFewRows):
+        larkspur.Ridge(winsorize=0.02, client=client).fit("loans", "bad", ["amount"])
+    with pytest.raises(errors.TooFewRows):
+        larkspur.PCA(winsorize=0.02, client=client).fit("loans", columns=["amount", "bad"])
+    for model, label in (LogisticRegression(winsorize=0.02), "bad"), (larkspur.Ridge(winsorize=0.02), "rate"):
+        assert "clipped" in model.set_params(client=client).fit("loans", label, ["amount"]).transforms_["amount"]
+    assert larkspur.Ridge(client=client).fit("loans", "bad", ["amount"]).coef_.all()
+
+
 def test_the_log_shows_enough_rows_behind_each_count_of_the_outcome(cluster, client):
     events = client.only("lender-6", "lender-7").woe("loans", "rate", "bad").table.events
     assert events.min() < 50

@@ -39,7 +39,6 @@ def default_rates(model, rows, columns, **options):
         raise AssertionError(f"refused as unstable: {refusal.message}") from refusal
 
 
-@known_issue("C20: an edge whose logarithm is zero is left to rounding", symptom="refused as unstable")
 def test_weighted_bins_of_a_logarithm_that_is_often_zero_are_those_of_its_column(client):
     plain, logged = (
         default_rates(LogisticRegression(encoding="woe", client=client), LOANS, [column], sample_weight="weight")

@@ -35,16 +35,12 @@ record CountedClasses(List<RowExpr> strict, Optional<Outcome> outcome) {
         static final int NON_EVENTS_OF_COHORT = 3;
 
         private List<RowExpr> flags() {
-            RowExpr events = has(column, column.event());
-            RowExpr nonEvents = has(column, column.nonEvent());
+            RowExpr events = column.has(column.event());
+            RowExpr nonEvents = column.has(column.nonEvent());
             List<RowExpr> flags = new ArrayList<>(
                     List.of(events, nonEvents, events.zip(BinaryOp.AND, cohort), nonEvents.zip(BinaryOp.AND, cohort)));
-            others.forEach(other -> flags.add(events.zip(BinaryOp.XOR, has(other, other.event()))));
+            others.forEach(other -> flags.add(events.zip(BinaryOp.XOR, other.has(other.event()))));
             return flags;
-        }
-
-        private static RowExpr has(OutcomeColumn outcome, double value) {
-            return outcome.stored().recipe().zip(BinaryOp.EQUAL, RowExpr.constant(value));
         }
     }
 

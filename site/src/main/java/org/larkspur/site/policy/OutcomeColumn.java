@@ -2,8 +2,10 @@ package org.larkspur.site.policy;
 
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
@@ -26,6 +28,10 @@ record OutcomeColumn(StoredColumn stored, double event, double nonEvent) {
         double sum = cells.mean() * (double) (table.rows() - cells.nonFinite());
         return Optional.of(new OutcomeColumn(column, 1, 0))
                 .filter(_ -> cells.min() >= 0 && cells.max() <= 1 && Math.abs(sum - (double) ones) < 1e-3);
+    }
+
+    RowExpr has(double value) {
+        return stored.recipe().zip(BinaryOp.EQUAL, RowExpr.constant(value));
     }
 
     /** For the owner: a line for each of the policy's outcomes that has no effect, after a line break. */

@@ -205,7 +205,11 @@ final class PartJudge {
     }
 
     private void addSets(Sum sum) {
-        if (sum.isLeftToTheGate() || sum.purpose == Purpose.OUTCOME) {
+        if (sum.purpose == Purpose.OUTCOME) {
+            return;
+        }
+        List<SummedSet> tails = ClampedTails.behind(sum.fragment, sum.roots(), site);
+        if (sum.isLeftToTheGate() && tails.isEmpty()) {
             return;
         }
         SummedSets summed = new SummedSets(sum.fragment, sum.rows.others(), snapshot, columns);
@@ -224,6 +228,7 @@ final class PartJudge {
             };
             summed.forEachBehind(!sum.isDivided(), workspace, add);
             gaps.forEach(add);
+            tails.forEach(add);
             sum.sets.put(division, search);
         }
     }
