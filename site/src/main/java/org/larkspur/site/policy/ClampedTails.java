@@ -40,7 +40,8 @@ final class ClampedTails {
                 .map(outcome -> outcome.has(outcome.event()))
                 .flatMap(events -> steps.stream()
                         .flatMap(ClampedTails::tailOf)
-                        .map(tail -> SummedSet.where(Set.of(tail)).summing(events, PartRules.Term.COLUMN, ColumnOrder.Earlier.NONE)))
+                        .map(tail -> SummedSet.where(Set.of(tail))
+                                .summing(events, PartRules.Term.COLUMN, ColumnOrder.Earlier.NONE)))
                 .toList();
     }
 
