@@ -52,6 +52,8 @@ def filled(rows, columns, lenders=LENDERS):
 def assert_ridge(client, rows, lenders=LENDERS):
     joined, columns = filled(rows, OWN + THEIRS, lenders)
     model = larkspur.Ridge(client=client).fit("loans", "margin", COLUMNS)
+    # After a partner's append, the misses take the fill that it has certified.
+    columns = joined[OWN + THEIRS].fillna(client.usable("bureau", THEIRS).fill.dropna()).fillna(columns)
     assert_allclose(model.coef_, Ridge().fit(columns, joined.margin).coef_, rtol=1e-9, atol=1e-12)
 
 
