@@ -86,8 +86,9 @@ final class CommonGroups {
         List<GroupPiece> intervals = new ArrayList<>();
         for (int at = 0, end = -1; at < numbers.size(); at++) {
             boolean continues = at <= end
-|| at % together != 0
-|| (at > 0 && intervals.getLast().edgeBefore(numbers.get(at)).isEmpty());
+                    || at % together != 0
+                    || (at > 0
+                            && intervals.getLast().edgeBefore(numbers.get(at)).isEmpty());
             intervals.add(continues ? union(intervals.removeLast(), numbers.get(at)) : numbers.get(at));
             end = Math.max(end, reach[at]);
         }

@@ -72,9 +72,18 @@ public record GroupList(List<ColumnGroups> byColumn) {
         for (int at = 0; at < pieces.size(); at++) {
             GroupPiece piece = pieces.get(at);
             boolean isTop = at + 1 == pieces.size() || pieces.get(at + 1).isGaps();
-            double edge =
-                    isTop || asked.levels() > 0 ? Double.POSITIVE_INFINITY : piece.edgeBefore(pieces.get(at + 1)).orElse(piece.high());
-            lines.add(new double[] {piece.group() + 1, piece.low(), piece.high(), piece.mode(), edge, piece.floor(), piece.isOneValue() ? 1 : 0});
+            double edge = isTop || asked.levels() > 0
+                    ? Double.POSITIVE_INFINITY
+                    : piece.edgeBefore(pieces.get(at + 1)).orElse(piece.high());
+            lines.add(new double[] {
+                piece.group() + 1,
+                piece.low(),
+                piece.high(),
+                piece.mode(),
+                edge,
+                piece.floor(),
+                piece.isOneValue() ? 1 : 0
+            });
         }
         return lines;
     }

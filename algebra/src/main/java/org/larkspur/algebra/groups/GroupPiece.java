@@ -41,7 +41,8 @@ public record GroupPiece(int group, double low, double high, double mode) {
 
     /** The roundest number that parts it from a piece above it. There is none if rounding could move that piece's rows across. */
     public OptionalDouble edgeBefore(GroupPiece above) {
-        double edge = RoundNumbers.between(Math.nextDown(high), above.isOneValue() ? above.low : Math.nextUp(above.low));
+        double edge =
+                RoundNumbers.between(Math.nextDown(high), above.isOneValue() ? above.low : Math.nextUp(above.low));
         boolean areWhole = edge == Math.rint(edge) && above.high == Math.rint(above.high);
         boolean isClear = areWhole || above.high - edge > ROUNDING * Math.abs(edge);
         return isClear ? OptionalDouble.of(edge + 0.0) : OptionalDouble.empty();

@@ -75,7 +75,8 @@ class GroupListTest {
 
     @Test
     void valuesThatDifferOnlyByRoundingShareABin() {
-        assertThat(edgesOf(site(GroupPiece.value(0, 0.6), GroupPiece.value(1, Math.nextUp(0.6)), GroupPiece.value(2, 0.7))))
+        assertThat(edgesOf(site(
+                        GroupPiece.value(0, 0.6), GroupPiece.value(1, Math.nextUp(0.6)), GroupPiece.value(2, 0.7))))
                 .containsExactly(0.65);
     }
 

@@ -168,8 +168,11 @@ final class Certification {
         int[] heaps = IntStream.range(0, grid.gapsCell())
                 .filter(cell -> isCommon(cell) && first.in(cell, cell + 1) >= threshold)
                 .toArray();
-        long heaped = Arrays.stream(heaps).mapToLong(cell -> first.in(cell, cell + 1)).sum();
-        if (heaps.length > 0 && present - heaped < threshold && Double.isFinite(grid.bounds()[heaps[heaps.length - 1]])) {
+        long heaped =
+                Arrays.stream(heaps).mapToLong(cell -> first.in(cell, cell + 1)).sum();
+        if (heaps.length > 0
+                && present - heaped < threshold
+                && Double.isFinite(grid.bounds()[heaps[heaps.length - 1]])) {
             return grid.bounds()[heaps[heaps.length - 1]];
         }
         DoubleStream common =
