@@ -33,7 +33,7 @@ sealed interface Ruling {
                 new Admitted(union(own.left, left), union(own.right, right));
             // The first list is that of all the rows, and each common group is a union of its groups.
             case Listed own
-            when other instanceof Listed(var asked, GroupList list, _) ->
+            when other instanceof Listed(var asked, GroupList list, OptionalLong _) ->
                 new Listed(asked, GroupList.common(asked, List.of(own.list, list)), own.smallest);
             case Decided _ -> this;
             case Admitted _, Listed _ -> other;
