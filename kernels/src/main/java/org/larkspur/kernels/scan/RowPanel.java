@@ -32,6 +32,7 @@ public final class RowPanel implements AutoCloseable {
     private static final long SLACK_BYTES = Math.max(PACKED_BYTES, STRIPS_BYTES);
 
     private final int rows;
+    private final long slackBytes;
     private MemorySegment cells = MemorySegment.NULL;
     private double[] offsets = new double[0];
     private Arena arena;
@@ -39,7 +40,17 @@ public final class RowPanel implements AutoCloseable {
     private long strideBytes;
 
     public RowPanel(int rows) {
+        this(rows, SLACK_BYTES);
+    }
+
+    private RowPanel(int rows, long slackBytes) {
         this.rows = rows;
+        this.slackBytes = slackBytes;
+    }
+
+    /** One that only a {@link ColumnPreparer} reads, and that therefore takes no more than its {@link #bytesOfRows}. */
+    public static RowPanel ofCurves(int rows) {
+        return new RowPanel(rows, 0);
     }
 
     /** The length of the vectors that go with a panel of so many columns. */
@@ -51,7 +62,11 @@ public final class RowPanel implements AutoCloseable {
 
     /** What a panel of that shape takes outside the heap. */
     public static long bytesFor(int rows, int cols) {
-        return (long) rows * strideFor(cols) * Double.BYTES + SLACK_BYTES;
+        return bytesOfRows(rows, cols) + SLACK_BYTES;
+    }
+
+    public static long bytesOfRows(int rows, int cols) {
+        return (long) rows * strideFor(cols) * Double.BYTES;
     }
 
     /** Makes ready for rows of another width. What the panel held is lost. */
@@ -63,10 +78,10 @@ public final class RowPanel implements AutoCloseable {
         }
         int stride = strideFor(newCols);
         strideBytes = (long) stride * Double.BYTES;
-        if (cells.byteSize() < offsetOf(rows) + SLACK_BYTES) {
+        if (cells.byteSize() < offsetOf(rows) + slackBytes) {
             close();
             arena = Arena.ofConfined();
-            cells = arena.allocate(offsetOf(rows) + SLACK_BYTES, CACHE_LINE);
+            cells = arena.allocate(offsetOf(rows) + slackBytes, CACHE_LINE);
         }
         cols = newCols;
         for (int row = 0; row < rows; row++) {

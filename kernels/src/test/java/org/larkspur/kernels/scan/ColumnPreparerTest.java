@@ -37,7 +37,7 @@ class ColumnPreparerTest {
                 IntStream.range(0, ROWS).filter(row -> row % 3 > 0 || row == 63).toArray();
         int stride = FIRST + cols + ColumnPreparer.OVERRUN;
         double[] packed = new double[rows.length * stride];
-        try (RowPanel curves = new RowPanel(ROWS);
+        try (RowPanel curves = RowPanel.ofCurves(ROWS);
                 RowPanel out = new RowPanel(ROWS)) {
             curves.reshape(COLS);
             out.reshape(stride);
@@ -75,7 +75,7 @@ class ColumnPreparerTest {
         PanelRows rows = new PanelRows(ROWS);
         rows.select(new long[] {random.nextLong() | 1});
         int cols = positions.length + ColumnPreparer.OVERRUN;
-        try (RowPanel curves = new RowPanel(ROWS);
+        try (RowPanel curves = RowPanel.ofCurves(ROWS);
                 RowPanel out = new RowPanel(ROWS)) {
             curves.reshape(COLS);
             out.reshape(cols);

@@ -5,7 +5,7 @@ import org.larkspur.kernels.scan.RowPanel;
 
 /** One thread's rows of a {@link DerivedTable} on its tile. A row is computed when a cohort first needs it. */
 final class DerivedPanel implements AutoCloseable {
-    private final RowPanel panel = new RowPanel(Tile.ROWS);
+    private final RowPanel panel = RowPanel.ofCurves(Tile.ROWS);
     private final long[] loaded = new long[Tile.WORDS];
     private final int[] missing = new int[Tile.ROWS];
     private DerivedTable table;

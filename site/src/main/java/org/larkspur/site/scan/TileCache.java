@@ -15,8 +15,11 @@ import org.larkspur.site.store.Table;
 
 /** One thread's panels for the stretch of rows that it is on. A row is copied in when a cohort first needs it. */
 final class TileCache implements AutoCloseable {
-    /** Each of a job's perturbed runs may have curves of its own. */
-    static final int DERIVED_PANELS = 4;
+    /**
+     * The stored cells, a logarithm and its four perturbed forms, and two to spare. One step may ask for five of those in turn, and
+     * with fewer panels every job would compute them again.
+     */
+    static final int DERIVED_PANELS = 8;
 
     private final DiskWatch disks;
     private final List<TileRows> slots = new ArrayList<>();
