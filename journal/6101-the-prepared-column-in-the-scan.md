@@ -74,6 +74,14 @@ The next large step is therefore to give those runs their sums at the centre, as
 | Perturbed curves last on each tile, and one instruction fewer for the gaps | 795 | We had guessed that they pushed the plain curves out of the four panels. The curves' share did not move, so it was dropped |
 | Tiles of 128 rows, so that the cells and one panel fit the second cache together | 813 | The copies are a third quicker, and decoding is slower |
 
+## Too few panels
+
+In the whole burst, perturbed logarithms were 13% of the largest lender's time. We suspected boxed vectors under AVX2, but a site with `-XX:UseAVX=2` allocated none. A count showed the cause to be the four panels of curves.
+Of 52 passes by 17 jobs on logarithms, nine wanted five panels and three wanted eight to eleven. A step asks for them in turn, so each job pushed out what the next one needed.
+
+A thread may now hold twelve. They lost the megabyte of room that only products need, so twelve take 10 MB at 400 columns, where four took 7.6, and only a pass that uses them is charged.
+With eight, no pass of eight or fewer computed a curve twice. **The gain was not timed,** since the machine was far too busy.
+
 ## What was deleted, and what was not
 
 `DerivedColumns`, the scan's use of `ComputedView`, `Operand.Derived` and the check of each derived tile's range are gone. `DerivedTable` and `DerivedPanel` stay, and now hold curves.

@@ -33,7 +33,7 @@ public final class BlockWorker implements AutoCloseable {
     private record Section(List<Group> groups, List<TableStacks> stacks, List<Runnable> jointSteps) {}
 
     public BlockWorker(ScanMeter meter, DiskWatch disks) {
-        this.cache = new TileCache(disks);
+        this.cache = new TileCache(disks, TileCache.DERIVED_PANELS);
         this.allRows = new Tile(cache);
         this.meter = meter;
     }

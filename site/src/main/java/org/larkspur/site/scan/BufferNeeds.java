@@ -46,7 +46,7 @@ public final class BufferNeeds {
         long prepared = widestFactor > 0 ? panelBytes(widestFactor + ColumnPreparer.OVERRUN) : 0;
         return blockBytes(1)
                 + stored
-                + TileCache.DERIVED_PANELS * RowPanel.bytesOfRows(Tile.ROWS, widestCurves)
+                + TileCache.DERIVED_PANELS_OF_A_CURSOR * RowPanel.bytesOfRows(Tile.ROWS, widestCurves)
                 + prepared
                 + panelBytes(widestFactor);
     }

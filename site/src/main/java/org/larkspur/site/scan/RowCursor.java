@@ -36,7 +36,7 @@ public final class RowCursor implements RowStream {
             ScanMeter meter,
             DiskWatch disks) {
         Objects.checkFromIndexSize(firstRow, rows, request.table(base).rows());
-        this.cache = new TileCache(disks);
+        this.cache = new TileCache(disks, TileCache.DERIVED_PANELS_OF_A_CURSOR);
         this.tile = new Tile(cache);
         this.roots = roots;
         this.program = RowProgram.repeatable(request, base, roots);

@@ -16,16 +16,18 @@ import org.larkspur.site.store.Table;
 /** One thread's panels for the stretch of rows that it is on. A row is copied in when a cohort first needs it. */
 final class TileCache implements AutoCloseable {
     /**
-     * The stored cells, a logarithm and its four perturbed forms, and two to spare. One step may ask for five of those in turn, and
+     * The stored cells, a logarithm and its eight perturbed forms, and two to spare. One step may ask for most of those in turn, and
      * with fewer panels every job would compute them again.
      */
-    static final int DERIVED_PANELS = 8;
+    static final int DERIVED_PANELS = 12;
+
+    /** A cursor serves one job. */
+    static final int DERIVED_PANELS_OF_A_CURSOR = 4;
 
     private final DiskWatch disks;
     private final List<TileRows> slots = new ArrayList<>();
     /** The most recently used first. */
-    private final List<DerivedPanel> derived = new ArrayList<>(
-            Stream.generate(DerivedPanel::new).limit(DERIVED_PANELS).toList());
+    private final List<DerivedPanel> derived = new ArrayList<>();
 
     private final PreparedPanel prepared = new PreparedPanel();
     private final RowPanel scratch = new RowPanel(Tile.ROWS);
@@ -37,7 +39,8 @@ final class TileCache implements AutoCloseable {
     private int first;
     private int length;
 
-    TileCache(DiskWatch disks) {
+    TileCache(DiskWatch disks, int derivedPanels) {
+        Stream.generate(DerivedPanel::new).limit(derivedPanels).forEach(derived::add);
         this.disks = disks;
     }
 
