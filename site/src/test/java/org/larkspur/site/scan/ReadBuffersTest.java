@@ -64,7 +64,7 @@ class ReadBuffersTest {
                 .toList();
         long[] firstRow = new long[Tile.WORDS];
         firstRow[0] = 1;
-        try (TileCache cache = new TileCache(new DiskWatch())) {
+        try (TileCache cache = new TileCache(new DiskWatch(), TileCache.DERIVED_PANELS)) {
             for (int turn = 0; turn < 36; turn++) {
                 List<Table> read = List.of(tables.get(turn % 6), tables.get(turn / 6));
                 BufferNeeds footprint = new BufferNeeds();
