@@ -34,6 +34,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.cli.policy.Lender.Loan;
 import org.larkspur.language.Progress;
 import org.larkspur.site.policy.JobScript;
+import org.larkspur.testing.KnownIssue;
 
 class LibraryBinsTest {
     private static final RowExpr LOANS = RowExpr.source(new DatasetName("loans"), 5);
@@ -189,6 +190,30 @@ class LibraryBinsTest {
 
         assertThat(IntStream.range(0, risks.length).mapToObj(line -> lines.get(line, 9) + " in " + lines.get(line, 10)))
                 .containsExactly("1.0 in 1.0", "2.0 in 1.0", "3.0 in 2.0", "4.0 in 3.0", "5.0 in 4.0", "6.0 in 5.0");
+    }
+
+    /** The flats of the short loans have enough defaults only together with the boats' one. */
+    @Test
+    @KnownIssue(value = "K33: two cohorts' tables pool a level with other neighbours", symptom = "the boats' defaults")
+    void theTablesOfTwoCohortsDifferByNoFewDefaultsOfALevel() throws IOException {
+        int[][] defaults = {{100, 1, 49}, {100, 0, 100}};
+        home = row -> row / 2 % 3;
+        months = row -> row % 2 == 0 ? 24 : 60;
+        isBad = row -> row / 6 < defaults[row % 2][row / 2 % 3];
+        open("north", 3000);
+
+        double ofWhole = defaultsBesideBarges(Map.of());
+        double ofBoth = defaultsBesideBarges(Map.of("where", "months < 36"))
+                + defaultsBesideBarges(Map.of("where", "months >= 36"));
+
+        assertThat(ofBoth).isGreaterThanOrEqualTo(200);
+        assertThat(Math.abs(ofWhole - ofBoth)).as("the boats' defaults").matches(rows -> rows == 0 || rows >= 50);
+    }
+
+    private double defaultsBesideBarges(Map<String, Object> cohort) {
+        Map<String, Object> args = new HashMap<>(cohort);
+        args.putAll(Map.of("data", "loans", "columns", "home", "label", "bad"));
+        return output(Consortium.run("woe", args, lenders), "bins").get(0, 4);
     }
 
     private static double fill(Map<String, Object> cohort, List<Lender> named) {

@@ -88,9 +88,12 @@ final class Cuts {
     private Rule ruleOf(Outcome outcome, List<Function<Counts, Distribution>> classes) {
         OutcomeRules own = new OutcomeRules(rules, outcome.bins());
         int[] widths = outcome.widths().stream().mapToInt(width -> width).toArray();
+        int cells = rows.grid().cells();
         int most = layers.stream()
-                .flatMap(layer -> classes.stream().map(ofClass -> ofClass.apply(layer.newer())))
-                .mapToInt(marked -> own.mostBins(marked.in(0, rows.grid().cells()), widths))
+                .flatMapToInt(layer -> classes.stream()
+                        .mapToInt(ofClass -> layer.exposesChanges(0, cells, ofClass)
+                                ? 1
+                                : own.mostBins(ofClass.apply(layer.newer()).in(0, cells), widths)))
                 .min()
                 .orElse(1);
         Rule strict = strictFor(classes);
@@ -99,13 +102,10 @@ final class Cuts {
     }
 
     private boolean isBin(int from, int to, OutcomeRules own) {
-        return layers.stream().allMatch(layer -> {
-            OutcomeRules.Count count = countIn(from, to, layer.newer());
-            return own.allowsBin(count)
-                    && (count.rows() > 0
-                            || !layer.hidesChanges()
-                            || countIn(from, to, layer.all()).rows() == 0);
-        });
+        return layers.stream()
+                .allMatch(layer -> own.allowsBin(countIn(from, to, layer.newer()))
+                        && !layer.exposesChanges(from, to, counts -> counts.ones(Outcome.EVENTS))
+                        && !layer.exposesChanges(from, to, counts -> counts.ones(Outcome.NON_EVENTS)));
     }
 
     private static OutcomeRules.Count countIn(int from, int to, Counts counts) {

@@ -111,6 +111,13 @@ record Layer(Thin place, Counts all, Counts newer, boolean hidesChanges) {
                 || ofClass.apply(hidesChanges ? all : newer).in(from, to) == 0;
     }
 
+    /** Whether a class has rows in these cells but no new one, so that its count moves only by what was dropped or changed. */
+    boolean exposesChanges(int from, int to, Function<Counts, Distribution> ofClass) {
+        return hidesChanges
+                && ofClass.apply(newer).in(from, to) == 0
+                && ofClass.apply(all).in(from, to) > 0;
+    }
+
     /** The levels that it keeps together, for the same reasons as bind an edge. */
     List<BitSet> poolsOf(Codes codes, int threshold) {
         BitSet ofAll = poolOf(codes, all.rows(), newer.rows(), threshold);

@@ -5,6 +5,7 @@ import static org.larkspur.site.policy.GuardedSite.LOANS;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Random;
 import java.util.SortedMap;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Cells;
@@ -81,6 +83,66 @@ class DeclaredOutcomesTest {
         assertThat(before).hasSize(8);
         assertThat(bins()).hasSize(bins);
         assertThat(site.sum(eventsIn(before))).isInstanceOf(Verdict.Refused.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void newLoansWithoutAnEventHideNoErasedOrMaturedOne(boolean isErased) throws IOException {
+        add(ROWS, row -> every(50, row), _ -> 0);
+        open("\"bad\"");
+        List<GroupPiece> before = bins();
+        if (isErased) {
+            book.remove(0L);
+        } else {
+            book.get(1L)[NUMBERS + 1] = 1;
+        }
+        add(3000, _ -> 0, _ -> 0);
+        site.publish(book);
+
+        assertThat(before).hasSize(8);
+        assertThat(bins()).hasSize(1);
+        assertThat(List.of(site.sum(eventsIn(before)), site.sum(isEvent())))
+                .hasOnlyElementsOfType(Verdict.Refused.class);
+    }
+
+    @Test
+    void newLoansWithEnoughEventsDo() throws IOException {
+        add(ROWS, row -> every(50, row), _ -> 0);
+        open("\"bad\"");
+        book.remove(0L);
+        add(3000, row -> every(25, row), _ -> 0);
+        site.publish(book);
+        List<GroupPiece> bins = bins();
+
+        assertThat(bins).hasSize(8);
+        assertThat(((Cells) site.sum(eventsIn(bins)).answer()).values().values())
+                .containsExactly(bins.stream().mapToDouble(this::trueEventsIn).toArray());
+    }
+
+    @Test
+    void aBinWithOldEventsNeedsANewOneToHideAnErasure() throws IOException {
+        add(ROWS, row -> every(50, row), _ -> 0);
+        open("\"bad\"");
+        book.remove(0L);
+        add(3000, row -> every(15, row), _ -> 0);
+        Collection<double[]> newLoans = book.tailMap((long) ROWS).values();
+        newLoans.stream().filter(row -> row[0] <= 200).forEach(row -> row[NUMBERS + 1] = 0);
+        site.publish(book);
+
+        assertThat(bins()).hasSizeGreaterThan(4).allMatch(bin -> bin.high() > 200);
+    }
+
+    @Test
+    void newLoansInWhichTwoOutcomesAgreeHideNoChangeBetweenThem() throws IOException {
+        add(ROWS, row -> every(50, row), row -> every(25, row));
+        open("\"bad\", \"late\"");
+        List<GroupPiece> before = bins();
+        book.get(1L)[NUMBERS + 2] = 1;
+        add(3000, row -> every(25, row), row -> every(25, row));
+        site.publish(book);
+
+        assertThat(before).hasSize(8);
+        assertThat(bins()).hasSize(1);
     }
 
     @Test
@@ -159,7 +221,7 @@ class DeclaredOutcomesTest {
             cells[NUMBERS] = row % 2;
             cells[NUMBERS + 1] = bad.applyAsDouble(row);
             cells[NUMBERS + 2] = late.applyAsDouble(row);
-            book.put((long) book.size(), cells);
+            book.put(book.isEmpty() ? 0 : book.lastKey() + 1, cells);
         }
     }
 

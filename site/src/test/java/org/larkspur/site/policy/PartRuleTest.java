@@ -99,6 +99,29 @@ class PartRuleTest {
     }
 
     @Test
+    void aLaterStepIsJudgedAfreshUnlessOnlyTheSizesOfItsWeightsDiffer() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+        RowExpr bins =
+                RowExpr.concat(List.of(site.test("debt", BinaryOp.LESS, 50), site.test("debt", BinaryOp.LESS, 10)));
+        RowExpr debt = site.column("debt");
+
+        assertCleared(site.sum(bins.times(new Matrix(2, 1, new double[] {3, 0})), isLong()));
+        assertCleared(site.sum(bins.times(new Matrix(2, 1, new double[] {4, 0})), isLong()));
+        assertStays(site.sum(bins.times(new Matrix(2, 1, new double[] {4, 1})), isLong()));
+
+        assertCleared(site.sum(debt.times(Matrix.scalar(1)).zip(BinaryOp.LESS, RowExpr.constant(50)), isLong()));
+        assertStays(site.sum(debt.times(Matrix.scalar(5)).zip(BinaryOp.LESS, RowExpr.constant(50)), isLong()));
+
+        RowExpr score = site.test("debt", BinaryOp.LESS, 10).times(Matrix.scalar(3));
+        assertCleared(site.sum(score));
+        assertStays(site.sum(score, isLong()));
+        add(3000, 3300);
+        site.publish(book);
+        assertStays(site.sum(score));
+    }
+
+    @Test
     void aCountThatWasToConfirmABoundLeavesOnlyIfItDoes() throws IOException {
         add(0, 3000);
         open(50, "\"short\": [1]");
