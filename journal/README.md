@@ -1054,3 +1054,4 @@ One entry for each bug, under its id.
 - [6602](6602-newton-with-withheld-blocks.md) Newton's steps, and standard errors, where blocks of the Hessian are withheld
 - [6304](6304-a-solver-at-a-converged-gradient.md) A solver at a converged gradient
 - [6402](6402-what-the-checks-cost.md) What the policy's checks cost
+- [6420](6420-probing-certified-groups-and-outcomes.md) Certified groups and declared outcomes, tried by someone who did not build them
