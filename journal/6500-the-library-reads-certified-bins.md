@@ -16,7 +16,7 @@ What it found depended on the call: `woe` with `bins=5` and with `bins=200` had 
 | **Pieces: the ranges in which a site has rows, with a group for each** | Chosen. Lists combine by joining what overlaps, with one union-find for numbers, levels and gaps. The edge is the roundest number of the empty stretch |
 | With counts | One round trip fewer. But each lender's finest counts would leave, where now only those of the common bins do |
 
-The reply is plain cells of a fixed shape, so the ledger, the replay, the gate's proof and the log needed no new type. A number costs 257 lines of six cells, 12 KB, however few it uses. Facts alone cost one line.
+The reply is plain cells of a fixed shape, so the ledger, the replay, the gate's proof and the log needed no new type. A number costs 257 lines of seven cells, 14 KB, however few it uses. Facts alone cost one line.
 
 ## Measured
 
@@ -32,6 +32,8 @@ The reply is plain cells of a fixed shape, so the ledger, the replay, the gate's
 
 The round trips come from the lists. The bins and the AUC come from declaring the outcome.
 
+**Everyday calls.** `test_model_development.py` makes 57 on 300,000 such loans, and checks each against pandas. One is refused: a cross-validation, since the smallest lender has about 90 defaults for three folds. `where_able()` leaves it out.
+Three calls of `psi` were refused too, until the change below.
 
 
 ## What was lost
@@ -45,13 +47,18 @@ The round trips come from the lists. The bins and the AUC come from declaring th
 ## Wrong guesses
 
 - I kept a joined piece's mode only if all its parts had it. A large lender lists 0.98, 0.99 and 1 apart, a small one as one piece with the mode 1, and a capped column's index was refused. The mode is now the one that every lender has.
-- Quantiles asked each lender for its own bins wherever one had three times the least size. In a segment that was most columns, each a new survey: 110 s. It is now done only for a bin with a fifth of the rows, or one that hides gaps.
+- Quantiles asked each lender for its own bins wherever one had three times the least size. In a segment that was most columns, each a new survey: 110 s. It is now done only for a bin with a quarter of the rows, or one that hides gaps.
 - A heaped value's lower end was worked out in the script, as the double before it. The perturbed runs moved it. It is now a cell of the reply.
+- A ratio of 0.6 is also 0.6000000000000001, and a site listed each as a heap. The accuracy check takes such values for equal, so they now share a bin.
+- The fill was at first always the roundest number between the quartiles. For a count that reopened a leak: its bins' sums give its product with an income, and a fit then shows the gaps. Such a column keeps the value of the gaps' bin, and `"auto"` takes a certified fill only if it is typical. That is by reasoning, and no attack was run.
 - An edge of `psi` that lay on the midpoint of a bin was refused as unstable, and so was the logarithm of an edge at 0.
 
 ## The stability index
 
-[5401](5401-psi-has-the-bins-asked-for.md) refused any edge that could not be used exactly. One that cuts a bin of at most 5% of each cohort now moves to that bin's end, with a warning.
-The rule against wide bins stays, with its probes, since no list tells how many rows lie beside a heap.
+[5401](5401-psi-has-the-bins-asked-for.md) refused any edge that could not be used exactly. One that cuts a bin of at most 20% of each cohort, which `bins=10` would accept, now moves to that bin's end, with a warning. With 5%, edges at two rates were still refused.
+
+The rule against wide bins stays, with its probes, since no list tells how many rows lie beside a heap. It refused `home`, whose levels the smallest lender pools, and a capped utilization.
+A wide bin now passes if each lender's own bins show no shift in it. By the log-sum inequality, the index over lenders and their bins together is at least that of any finer common bins, so this is a bound and no search for a shift.
+Only the rows that no lender can divide escape it, and they must be under 5% of each cohort, as beside a heap. A shift in the lenders' shares raises the bound, and the call is then refused as before.
 
 **Tests.** `GroupListTest`, `LibraryBinsTest`, `test_model_development.py`.
