@@ -57,7 +57,8 @@ Neither was built, since a logit on the levels gives the same count, as the manu
 
 ## A second reading of the changed tests
 
-- The test of hidden quartiles had come to pass if no quartile was given at all. It asks for the short loans' 9.9 again. The merged levels' case in a fold is back.
+- The test of hidden quartiles had come to pass if no quartile was given at all. That hid a loss: the short loans' 9.9, which 58% of them have, used to be given and is now withheld. It has a marked test, C46.
+  The merged levels' case in a fold is back.
 - The two tests that set `least_lenders` to 1 are as strict: they need one lender's range alone, and another test shows that the default denies it.
 - The test of a withdrawal now waits for the ledger. It fails if the record never comes, but no longer shows that a withdrawal is durable once an analyst has seen its refusal.
   That promise is weaker, and the manual says so. Writing the announcement before acting on it would restore it.

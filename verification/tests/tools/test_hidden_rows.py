@@ -6,6 +6,7 @@ import pandas as pd
 import pytest
 from larkspur import errors
 
+from ..known.marks import known_issue
 from .books import LIBRARY, cluster_of
 
 
@@ -53,6 +54,13 @@ def test_one_segments_commonest_value_is_not_given_for_anothers_quartile(client)
 def test_nor_is_it_where_the_threshold_is_higher(tmp_path):
     with cluster_of(tmp_path, _books(), LIBRARY | {"threshold": 200, "fold_seeds": []}) as cluster:
         assert_quartiles_are_near_or_not_given(larkspur.connect(cluster.folder))
+
+
+@known_issue("C46: a bin's commonest value is that of all the segments", symptom="the short loans' quartile is withheld")
+def test_a_segments_own_commonest_value_is_its_quartile(client):
+    quartile = client.quantiles("loans", "rate", 0.25, where='term == "short"').value.item()
+    assert not np.isnan(quartile), "the short loans' quartile is withheld"
+    assert quartile == 9.9
 
 
 @pytest.mark.parametrize("column, tail", [("capped", 0.05), ("floored", 0.95)])
