@@ -1058,4 +1058,5 @@ One entry for each bug, under its id.
 - [6720](6720-a-second-look-at-the-waves.md) A second look at the waves
 - [6305](6305-a-second-reading-of-the-shared-tables.md) A second reading of the shared tables
 - [6402](6402-what-the-checks-cost.md) What the policy's checks cost
+- [6420](6420-probing-certified-groups-and-outcomes.md) Certified groups and declared outcomes, tried by someone who did not build them
 - [6001](6001-the-cost-of-one-round-trip.md) The cost of one round trip
