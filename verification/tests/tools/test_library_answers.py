@@ -42,6 +42,9 @@ def _loans():
 LOANS = _loans()
 STATEMENTS = pd.DataFrame({"name": np.repeat(["Ann Lee", "Bo Chen"], 60), "spent": np.arange(120) * 37 % 101 + 500})
 
+# Of the larger half of these loans, only the largest has defaulted.
+TAILS = LOANS[["debt"]].assign(bad=LOANS.bad * (LOANS.debt < LOANS.debt.median()) | (LOANS.debt == LOANS.debt.max()))
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
@@ -50,6 +53,7 @@ def cluster(tmp_path_factory):
         (folder / "data" / site).mkdir(parents=True)
         LOANS[3000 * number :][:3000].to_csv(folder / "data" / site / "loans.csv", index_label="key")
     STATEMENTS.to_csv(folder / "data" / "north" / "statements.csv", index_label="key")
+    TAILS.to_csv(folder / "data" / "north" / "tails.csv", index_label="key")
     (folder / "policy.json").write_text(json.dumps(POLICY))
     with running_cluster(folder / "run", folder / "data", rtt_ms=0, policy=folder / "policy.json") as cluster:
         yield cluster
@@ -141,6 +145,13 @@ def test_a_histogram_and_a_mean_do_not_give_a_rare_value(client):
     counts, mean = client.histogram("loans", "late")["count"], client.describe("loans", ["late"])["mean"].item()
     left_over = mean * ROWS - counts @ np.arange(len(counts))
     assert left_over != pytest.approx(LOANS.late.max() - 2), "the one row's value follows"
+
+
+@known_issue("X17: a clip is no test, so the events beyond it are not counted", symptom="both fits were answered")
+def test_no_two_fits_differ_by_the_one_default_beyond_a_clip(client):
+    with suppress(errors.TooFewRows):
+        plain, clipped = (Ridge(0, winsorize=share, client=client).fit("tails", "bad", ["debt"]) for share in (None, 0.02))
+        assert plain.coef_ == clipped.coef_, "both fits were answered"
 
 
 def test_no_bin_is_one_value_but_for_a_few_rows(client):
