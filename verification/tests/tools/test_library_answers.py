@@ -150,7 +150,7 @@ def test_a_histogram_and_a_mean_do_not_give_a_rare_value(client):
 @known_issue("X17: a clip is no test, so the events beyond it are not counted", symptom="both fits were answered")
 def test_no_two_fits_differ_by_the_one_default_beyond_a_clip(client):
     with suppress(errors.TooFewRows):
-        plain, clipped = (Ridge(0, winsorize=share, client=client).fit("tails", "bad", ["debt"]) for share in (None, 0.02))
+        plain, clipped = (Ridge(0, winsorize=share, client=client).fit("tails", "bad", ["debt"]) for share in (0, 0.02))
         assert plain.coef_ == clipped.coef_, "both fits were answered"
 
 
