@@ -1053,5 +1053,8 @@ One entry for each bug, under its id.
 - [6500](6500-the-library-reads-certified-bins.md) The library reads certified bins, and no longer searches
 - [6602](6602-newton-with-withheld-blocks.md) Newton's steps, and standard errors, where blocks of the Hessian are withheld
 - [6304](6304-a-solver-at-a-converged-gradient.md) A solver at a converged gradient
+- [6720](6720-a-second-look-at-the-waves.md) A second look at the waves
+- [6305](6305-a-second-reading-of-the-shared-tables.md) A second reading of the shared tables
 - [6402](6402-what-the-checks-cost.md) What the policy's checks cost
 - [6420](6420-probing-certified-groups-and-outcomes.md) Certified groups and declared outcomes, tried by someone who did not build them
+- [6001](6001-the-cost-of-one-round-trip.md) The cost of one round trip
