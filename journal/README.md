@@ -1026,37 +1026,33 @@ One entry for each bug, under its id.
 - [5520](5520-a-second-reading-of-the-accuracy-changes.md) A second reading of the changes to the accuracy check
 - [5340](5340-four-holes-in-the-ledgers-id-and-the-holders-lists.md) Four holes in the ledger's id and the lists of holders
 - [5320](5320-a-second-reading-of-holders-ids-and-pairs.md) A second reading of the holders' lists, the ledger's id, and the part rule's shortcuts
-- [6800](6800-a-forgotten-holder-outlasts-its-last-witness.md) A forgotten holder outlasts the one site that remembers it
+- [6000](6000-a-harder-yardstick.md) A harder yardstick, and each job's own caps
+- [6001](6001-the-cost-of-one-round-trip.md) The cost of one round trip
 - [6100](6100-stored-amounts-keep-their-first-currency.md) Stored amounts keep their first currency
+- [6101](6101-the-prepared-column-in-the-scan.md) The prepared column in the scan
 - [6200](6200-a-job-says-whom-it-leaves-out.md) A job says whom it leaves out
+- [6201](6201-one-table-for-each-curve-and-cohort.md) One table for each curve and cohort
+- [6202](6202-a-solvers-table-and-sample.md) A solver's table and sample stay its own
 - [6300](6300-K19-a-remainder-must-be-rounding-and-say-nothing.md) K19: a remainder must be rounding, and say nothing of the label
+- [6301](6301-perturb-the-table-and-not-the-cells.md) Perturb the table, and not the cells
+- [6302](6302-one-trip-for-each-iteration.md) One round trip for each iteration
+- [6303](6303-room-in-a-descents-proof.md) Room in a descent's proof
+- [6304](6304-a-solver-at-a-converged-gradient.md) A solver at a converged gradient
+- [6305](6305-a-second-reading-of-the-shared-tables.md) A second reading of the shared tables
+- [6400](6400-certified-groups.md) Groups are certified by a survey, when a job first asks
+- [6401](6401-checks-before-the-pass.md) The part rule runs before the pass
+- [6402](6402-what-the-checks-cost.md) What the policy's checks cost
+- [6420](6420-probing-certified-groups-and-outcomes.md) Certified groups and declared outcomes, tried by someone who did not build them
+- [6500](6500-the-library-reads-certified-bins.md) The library reads certified bins, and no longer searches
+- [6600](6600-attacking-declared-outcomes.md) Declared outcomes, attacked before they were built
+- [6601](6601-leaving-out-lenders-that-cannot-answer.md) Leaving out the lenders that cannot answer
+- [6602](6602-newton-with-withheld-blocks.md) Newton's steps, and standard errors, where blocks of the Hessian are withheld
+- [6700](6700-J1-J2-a-lenders-terms-and-filled-cells.md) A lender's terms bind its range, and filled cells hide nobody
+- [6701](6701-validating-a-joined-score.md) Validating a joined score by waves, and not by a histogram
+- [6702](6702-J3-counting-a-cohorts-large-values.md) Counting a cohort's large values in secret, and why a joined logit is still refused
+- [6703](6703-real-keys-and-faults-for-joined-fits.md) Real keys in the generator, and joined fits under the promise checker
+- [6720](6720-a-second-look-at-the-waves.md) A second look at the waves
+- [6800](6800-a-forgotten-holder-outlasts-its-last-witness.md) A forgotten holder outlasts the one site that remembers it
 - [6801](6801-every-answer-is-charged.md) Every answer is charged before it is asked for
 - [6802](6802-a-slow-sites-jobs-give-way.md) A slow site's jobs give way
 - [6803](6803-the-planner-knows-the-widest-table.md) The planner knows the widest table
-- [6700](6700-J1-J2-a-lenders-terms-and-filled-cells.md) A lender's terms bind its range, and filled cells hide nobody
-- [6701](6701-validating-a-joined-score.md) Validating a joined score by waves, and not by a histogram
-- [6000](6000-a-harder-yardstick.md) A harder yardstick, and each job's own caps
-- [6600](6600-attacking-declared-outcomes.md) Declared outcomes, attacked before they were built
-- [6601](6601-leaving-out-lenders-that-cannot-answer.md) Leaving out the lenders that cannot answer
-- [6702](6702-J3-counting-a-cohorts-large-values.md) Counting a cohort's large values in secret, and why a joined logit is still refused
-- [6703](6703-real-keys-and-faults-for-joined-fits.md) Real keys in the generator, and joined fits under the promise checker
-- [6100](6100-stored-amounts-keep-their-first-currency.md) Stored amounts keep their first currency
-- [6000](6000-a-harder-yardstick.md) A harder yardstick, and each job's own caps
-- [6600](6600-attacking-declared-outcomes.md) Declared outcomes, attacked before they were built
-- [6601](6601-leaving-out-lenders-that-cannot-answer.md) Leaving out the lenders that cannot answer
-- [6400](6400-certified-groups.md) Groups are certified by a survey, when a job first asks
-- [6401](6401-checks-before-the-pass.md) The part rule runs before the pass
-- [6101](6101-the-prepared-column-in-the-scan.md) The prepared column in the scan
-- [6301](6301-perturb-the-table-and-not-the-cells.md) Perturb the table, and not the cells
-- [6302](6302-one-trip-for-each-iteration.md) One round trip for each iteration
-- [6201](6201-one-table-for-each-curve-and-cohort.md) One table for each curve and cohort
-- [6202](6202-a-solvers-table-and-sample.md) A solver's table and sample stay its own
-- [6303](6303-room-in-a-descents-proof.md) Room in a descent's proof
-- [6500](6500-the-library-reads-certified-bins.md) The library reads certified bins, and no longer searches
-- [6602](6602-newton-with-withheld-blocks.md) Newton's steps, and standard errors, where blocks of the Hessian are withheld
-- [6304](6304-a-solver-at-a-converged-gradient.md) A solver at a converged gradient
-- [6720](6720-a-second-look-at-the-waves.md) A second look at the waves
-- [6305](6305-a-second-reading-of-the-shared-tables.md) A second reading of the shared tables
-- [6402](6402-what-the-checks-cost.md) What the policy's checks cost
-- [6420](6420-probing-certified-groups-and-outcomes.md) Certified groups and declared outcomes, tried by someone who did not build them
-- [6001](6001-the-cost-of-one-round-trip.md) The cost of one round trip
