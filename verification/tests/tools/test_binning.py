@@ -129,7 +129,7 @@ def test_rows_of_weight_zero_teach_nothing(client):
     [
         ("status", None, ["best | middle", "worst"]),
         ("channel", None, ["direct | risky", "safe"]),
-        ("channel", "fold(5, 1) != 1", ["direct | risky", "safe"]),
+        ("status", "fold(5, 1) != 1", ["best | middle", "worst"]),
         ("status", 'site("small")', ["best | middle", "worst"]),
     ],
 )
