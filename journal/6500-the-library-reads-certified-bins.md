@@ -42,6 +42,8 @@ Three calls of `psi` were refused too, until the change below.
   With the levels direct, risky and safe, and 20 defaults in the first, the table is `direct | risky`, `safe`, where it was `direct | safe`, `risky`. A warning says so. A number's gaps join the top interval likewise.
 - **Lenders may certify different fills.** A site's fill is the roundest number between its quartiles. If two lenders with a few gaps disagree, the fit is refused. The old fill always existed, but moved with the choice of lenders (S12).
   A fill for each lender would never refuse, but the model could then not be repeated on the pooled rows. A constant 0 always agrees, and ruins an income with many gaps elsewhere. A fill in the schema would settle it, and is not built.
+  Size alone can part them (C47). Of ages 18 to 69, a lender of 4,050 rows has at least 61 of each and certifies 69, while lenders of 2,970 and 1,980 rows have rare ages and certify a round number.
+  Keeping the highest value only for columns with few values, and joining the others' last two bins, would not be safe: fits clipped at neighbouring values give the sums above an edge without the gaps, and the bins give them with the gaps. That is by reasoning.
 - After a partner's append, its certificate calls the misses of a linked dataset few, so `"auto"` fills them with a round number where it took the mean. That is cautious, and a warning says so.
 - A lender's thin tail is one piece up to a round number, so it blocks the others' edges there. The probes could find that it had no rows in part of it.
 

@@ -12,6 +12,7 @@ from numpy.testing import assert_allclose
 
 from ..known.marks import known_issue
 from .books import LIBRARY, cluster_of
+from .test_library import assert_matches_statsmodels
 
 ROWS = 5000
 
@@ -19,6 +20,9 @@ ROWS = 5000
 def _loans():
     random = np.random.default_rng(2)
     loans = pd.DataFrame({"calls": random.poisson(0.7, ROWS), "weight": random.uniform(0.5, 3, ROWS).round(2)})
+    # Each age is common in the north, and none in the south. Both lack five.
+    row = loans.index.to_series()
+    loans["age"] = (20 + row % 40).where(row < ROWS // 2, 18 + row % 62).mask(row % 500 == 0)
     return loans.assign(bad=1 * (random.logistic(size=ROWS) < 0.3 * loans.calls - 1))
 
 
@@ -45,6 +49,15 @@ def test_weighted_bins_of_a_logarithm_that_is_often_zero_are_those_of_its_column
         for column in ("calls", "log(1 + calls)")
     )
     assert_allclose(logged, plain, rtol=1e-9)
+
+
+@known_issue("C47: a lender whose values are all common certifies another fill", symptom="each takes a fill of its own")
+def test_a_few_missing_ages_at_each_lender_are_filled(client):
+    try:
+        model = LogisticRegression(penalty=None, impute="fixed", client=client).fit("loans", "bad", ["age"])
+    except errors.TooFewRows as refusal:
+        raise AssertionError(refusal.message) from refusal
+    assert_matches_statsmodels(model, LOANS)
 
 
 @known_issue("C21: a fit without a Hessian refuses nearly dependent columns", symptom="refused as unstable")
