@@ -59,6 +59,8 @@ So a column's errors are shown only if what BFGS has learned would move none of 
 
 - The loop's test was moved into a variable, and a `stop` after the loop read it. The accuracy check's other arm of that test then failed, and two exact fits were refused.
 - The second descent took the first one's untried step whatever the loss. With one row that outweighs the rest, the site refused the gradient there.
+- With variances in one pass, a constant column had a fit refused: one run of the accuracy check took another column's variance for noise, and gave it 0. `NoisyAggregates` pairs the runs' sums by their order,
+  and it seems that the order differed where the first pass was centred on the constant itself. The centre now avoids round numbers, and the pairing is unchanged. Two passes also mend it, but a logit on 13 columns then takes 22 round trips, where its test allows 20.
 - Stopping at 1e-10 is within the tolerance, but leaves a small coefficient fewer digits than before. So a fit of under ten iterations goes on to 1e-12.
 
 **Not mended.** The fit takes 22 round trips, and the aim was 20. One of `prepare`'s is the thorough check, set off by a near tie that is reported at the line of `groups`; I did not find its cause.
