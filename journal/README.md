@@ -1028,6 +1028,7 @@ One entry for each bug, under its id.
 - [5320](5320-a-second-reading-of-holders-ids-and-pairs.md) A second reading of the holders' lists, the ledger's id, and the part rule's shortcuts
 - [6000](6000-a-harder-yardstick.md) A harder yardstick, and each job's own caps
 - [6001](6001-the-cost-of-one-round-trip.md) The cost of one round trip
+- [6002](6002-where-the-time-goes.md) Where the time goes, now that the burst ends
 - [6100](6100-stored-amounts-keep-their-first-currency.md) Stored amounts keep their first currency
 - [6101](6101-the-prepared-column-in-the-scan.md) The prepared column in the scan
 - [6200](6200-a-job-says-whom-it-leaves-out.md) A job says whom it leaves out
