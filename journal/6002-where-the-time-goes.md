@@ -62,3 +62,8 @@ The smallest lender has 4,200 rows and takes a quarter of what the largest takes
 2. Judge a design once for all jobs that share its curves, and not once for each job.
 3. Ask only the sites that withhold a cell. Keep a solver from reading rows when its sample cannot clear a product: that is the likely cause of the 224 passes, at the smallest lender. It was not examined.
 4. A solver with a small penalty that the shared table cannot vouch for repeats all its round trips. That sets the longest wait.
+
+## The fuzzer
+
+Two fresh runs of 5,000 scripts on the final code, from the seeds 11,420,000 and 12,530,000, gave no wrong answer. They refused 50 of 4,047 and 72 of 3,920 stable scripts.
+The release before was not run on these seeds. On two others it refused 132 of 7,980.
