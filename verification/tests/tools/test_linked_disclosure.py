@@ -200,7 +200,6 @@ def test_a_joined_ridge_runs_on_a_fifth_of_the_rows(client):
     assert_allclose(model.coef_, Ridge().fit(cohort[["amount", "s0"]], cohort.margin).coef_, rtol=1e-9)
 
 
-@known_issue("J3: a joined logit cannot be certified on a cohort of hundreds", symptom="a cell of this gradient")
 def test_a_joined_logit_runs_on_a_fifth_of_the_rows(client):
     model = larkspur.LogisticRegression(penalty=None, client=client)
     refusal = _refusal(model, "bad", ["amount", "bureau.s0"], where='term == "long"')

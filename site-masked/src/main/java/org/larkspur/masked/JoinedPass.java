@@ -13,6 +13,7 @@ import org.larkspur.gate.Verdict;
 import org.larkspur.gate.joint.AdditiveShare;
 import org.larkspur.gate.joint.JoinedColumns;
 import org.larkspur.gate.joint.JoinedGate;
+import org.larkspur.gate.joint.JointGate;
 import org.larkspur.gate.joint.ScoreReader;
 import org.larkspur.kernels.ring.Reach;
 import org.larkspur.kernels.ring.RingMatrix;
@@ -59,7 +60,7 @@ final class JoinedPass implements Protocol {
 
     @Override
     public long bufferBytes() {
-        return SigmoidPipeline.mostBytes(shape.rows());
+        return SigmoidPipeline.mostBytes(shape.rows()) + assignment.bytesOfCount();
     }
 
     /** A site without the tickets still meets its peer, which would otherwise wait for the call. */
@@ -78,9 +79,11 @@ final class JoinedPass implements Protocol {
                 peer.session(),
                 meeting.here().throttle());
         Rows rows = new Rows(meeting, peer, tickets);
+        JointGate.Counting counting = SecretCount.with(meeting.here(), peer, assignment.deal());
         return harmonics == 0
-                ? joined.release(tickets.columns(), own, Meeting.verdictOf(gate), rows::gradient)
-                : joined.releaseWaves(tickets.columns(), own, harmonics, Meeting.verdictOf(gate), rows::waves);
+                ? joined.release(tickets.columns(), own, Meeting.verdictOf(gate), counting, rows::gradient)
+                : joined.releaseWaves(
+                        tickets.columns(), own, harmonics, Meeting.verdictOf(gate), counting, rows::waves);
     }
 
     /** The part of a try that comes once the gate has certified it. */

@@ -7,11 +7,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.gate.Declined;
-import org.larkspur.gate.joint.Aspects;
 import org.larkspur.gate.joint.JointGate;
-import org.larkspur.gate.joint.RowSubset;
 import org.larkspur.gate.joint.UncertainOverlaps;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.PeerWire;
@@ -45,11 +44,11 @@ final class SecretCount {
     }
 
     static JointGate.Counting with(ExchangeContext here, Meeting.Peer peer, Wire.Deal deal) {
-        return (doubts, aspects, sets) -> {
+        return (doubts, sets) -> {
             SecretCount count = new SecretCount(here, peer.session(), doubts, deal);
             Optional<Wire.Order> order = count.lacking();
             if (order.isEmpty()) {
-                count.settle(aspects, sets, peer.seed().masks("count", 0));
+                count.settle(sets, peer.seed().masks("count", 0));
             }
             return order;
         };
@@ -67,20 +66,19 @@ final class SecretCount {
     }
 
     /**
-     * @param sets all of this site's, as in its outline
      * @param secret a stream that the two sites share and the dealer lacks
      * @throws Declined if two sets share a few rows, or the dealer has cheated
      */
-    private void settle(Aspects aspects, List<RowSubset> sets, Masks secret) throws IOException, InterruptedException {
+    private void settle(Function<List<Integer>, JointGate.Members> sets, Masks secret)
+            throws IOException, InterruptedException {
         SecretCountShape order = supplies.order();
         Bits random = secret.bits(order.callerSets());
         long[] coefficients = new long[order.callerSets()];
         Arrays.setAll(coefficients, row -> random.word(row) >>> (Long.SIZE - COEFFICIENT_BITS));
-        List<RowSubset> own = (peer.calls() ? doubts.callerSets() : doubts.hostSets())
-                .stream().map(sets::get).toList();
+        List<Integer> own = List.copyOf(peer.calls() ? doubts.callerSets() : doubts.hostSets());
         RingMatrix overlaps = new BlockStream(
                         order.shape(),
-                        () -> indicators(aspects, own, coefficients),
+                        () -> indicators(sets.apply(own), own.size(), coefficients),
                         supplies::masks,
                         peer,
                         here.throttle())
@@ -91,28 +89,27 @@ final class SecretCount {
                 .mapToLong(pair -> overlaps.get(pair.row(), pair.col()).longValue())
                 .toArray();
         Bits few = new Comparison(peer, order, supplies.triples(), secret)
-                .fallingShort(shares, doubts.leastRefused(), doubts.leastShared());
-        peer.confirm(few.toBytes(), Refusal.FEW_SHARED_ROWS);
+                .fallingShort(shares, doubts.leastRefused(), doubts.leastShared(order));
+        peer.confirm(few.toBytes(), doubts.refusal());
     }
 
     /** The caller has one more column: the sum of its others, each times a coefficient that the dealer does not know. */
-    private BlockStream.Source indicators(Aspects aspects, List<RowSubset> sets, long[] coefficients) {
-        Aspects.AspectReader reader = aspects.read();
+    private BlockStream.Source indicators(JointGate.Members reader, int sets, long[] coefficients) {
+        long[] members = new long[sets];
         Consumer<RingMatrix> next = block -> {
             for (int index = 0; index < block.rows(); index++) {
-                double[] row = reader.next();
+                reader.ofNextRow().accept(members);
                 long sum = 0;
-                for (int col = 0; col < sets.size(); col++) {
-                    long member = sets.get(col).contains(row) ? 1 : 0;
-                    block.set(index, col, member);
-                    sum += peer.calls() ? member * coefficients[col] : 0;
+                for (int col = 0; col < sets; col++) {
+                    block.set(index, col, members[col]);
+                    sum += peer.calls() ? members[col] * coefficients[col] : 0;
                 }
                 if (peer.calls()) {
-                    block.set(index, sets.size(), sum);
+                    block.set(index, sets, sum);
                 }
             }
         };
-        return new BlockStream.Source("indicators", next, reader::close);
+        return new BlockStream.Source("indicators", next, reader.close());
     }
 
     /**

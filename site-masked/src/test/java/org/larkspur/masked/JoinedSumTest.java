@@ -47,19 +47,22 @@ import org.larkspur.kernels.ring.SharedSigmoid;
 import org.larkspur.kernels.ring.SharedWaves;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.identity.Authority;
+import org.larkspur.protocol.masked.CpuThrottle;
+import org.larkspur.protocol.masked.DealerRandomness;
 import org.larkspur.protocol.masked.FixedPoint;
+import org.larkspur.protocol.masked.SecretCountShape;
 import org.larkspur.protocol.masked.TicketMasks;
 import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.testing.KnownIssue;
 
 /** A lender, a partner and a dealer over real TLS, under a coordinator that the test plays, and that does not always behave. */
 @Timeout(120)
 class JoinedSumTest {
     private static final Authority AUTHORITY = Authority.create();
     private static final AttemptId ATTEMPT = new AttemptId(new JobId("job"), 1);
+    private static final CpuThrottle THROTTLE = new CpuThrottle(2, () -> false);
     private static final SiteId PARTNER = new SiteId("partner");
 
     /** Two blocks and a part of one. */
@@ -74,6 +77,9 @@ class JoinedSumTest {
     /** A number, a bureau's score, a flag, and a number of which one row is far out. */
     private Matrix z = table(FIRST_ROW + rows + 300, 4, 2);
 
+    private static final Wire.Joined STREAM = Wire.Joined.newBuilder()
+            .setStream(Wire.Nothing.getDefaultInstance())
+            .build();
     private static final RowExpr LOANS = RowExpr.source(Party.DATA, 4);
 
     @TempDir
@@ -89,6 +95,7 @@ class JoinedSumTest {
     private RowExpr partnersColumns = LOANS.select(0, 1);
     private RowExpr label = LOANS.select(2);
     private int steps;
+    private int counts;
 
     private record Try(CompletableFuture<AdditiveShare> lenders, CompletableFuture<AdditiveShare> partners) {
         /** Once both have ended: the lender's refusal and the partner's, where each has one. */
@@ -198,7 +205,6 @@ class JoinedSumTest {
 
     /** The class's scores are then two heaps and one row, which Prony's method reads off the waves. */
     @Test
-    @KnownIssue(value = "J6: waves give a score that lies beside a few heaps", symptom = "one default's own value")
     void wavesAreRefusedIfThePartnersPartIsOneNumberInAllButOneRowOfAClass() throws IOException {
         Random random = new Random(4);
         int odd = IntStream.range(0, rows)
@@ -213,11 +219,67 @@ class JoinedSumTest {
         root = Files.createDirectory(root.resolve("heaped"));
         partner = party("partner", z);
 
-        List<Answer> refusals = stream().refusals();
+        assertThat(stream().refusals()).isEmpty();
 
-        assertThat(refusals.isEmpty() ? waves(0, 16, 0, -0.7, 0, 0, 0.5).refusals() : refusals)
-                .as("refusals of waves that give one default's own value")
-                .isNotEmpty();
+        assertThat(waves(0, 16, 0, -0.7, 0, 0, 0.5).refusals())
+                .containsOnly(Refusal.UNCERTIFIED_SUM)
+                .hasSize(2);
+        assertThat(partner.logText()).doesNotContain("\"what\":\"scores\"");
+    }
+
+    @Test
+    void wavesOfAFewHeapsLeaveIfNoneOfThemIsRare() throws IOException {
+        Matrix usual = x;
+        x = Cellwise.tabulate(rows, 4, (row, col) -> row == 0 && col == 1 ? 3 : usual.get(row, col));
+        lender.close();
+        root = Files.createDirectory(root.resolve("rare"));
+        lender = party("lender", x);
+        partnersColumns =
+                RowExpr.concat(List.of(LOANS.select(0), LOANS.select(1).zip(BinaryOp.GREATER, RowExpr.constant(20))));
+        assertThat(stream().refusals()).isEmpty();
+
+        assertThat(waves(0, 16, 0, 0, 0, 0, 0.5).refusals()).isEmpty();
+        assertThat(waves(2, 16, 0, -0.7, 0, 0.5, 0.5).refusals())
+                .as("the lender's rare value among varied scores")
+                .isEmpty();
+        assertThat(waves(4, 16, 0, -0.7, 0, 0, 0.5).refusals())
+                .as("the same beside four heaps")
+                .contains(Refusal.UNCERTIFIED_SUM);
+    }
+
+    /** In the worst order, the cohort would have only the quarter of the rows in which the partner's column is nearly 0. */
+    @Test
+    void aNarrowCohortIsCertifiedByTheRowsThatItTrulyHas() {
+        cohort = cohort.and(List.of(LOANS.select(0).zip(BinaryOp.GREATER, RowExpr.constant(1.3))));
+        RowExpr hit = LOANS.select(1).zip(BinaryOp.GREATER, RowExpr.constant(-7));
+        partnersColumns = RowExpr.concat(List.of(
+                LOANS.select(0).zip(BinaryOp.MULTIPLY, hit).zip(BinaryOp.ADD, RowExpr.constant(1e-7)),
+                LOANS.select(1)));
+        assertThat(stream().refusals()).isEmpty();
+
+        assertIsTheGradient(pass(0, USUAL), USUAL);
+        assertThat(counts).isPositive();
+    }
+
+    /** The partner's part is far out in all but two of the cohort's rows, which then have nearly all of the residuals. */
+    @Test
+    void aCohortWhoseTrueRowsLeaveTwoResidualsIsRefused() throws IOException {
+        cohort = cohort.and(List.of(LOANS.select(3).zip(BinaryOp.LESS, RowExpr.constant(900))));
+        Matrix usual = z;
+        z = Cellwise.tabulate(z.rows(), 4, (row, col) -> {
+            boolean far = col == 0 && row >= FIRST_ROW + 2 && row < FIRST_ROW + 900;
+            return far ? usual.get(row, 0) + (x.get(row - FIRST_ROW, 2) == 1 ? 20 : -20) : usual.get(row, col);
+        });
+        partner.close();
+        root = Files.createDirectory(root.resolve("far"));
+        partner = party("partner", z);
+        assertThat(stream().refusals()).isEmpty();
+        counts = 0;
+
+        assertThat(pass(0, 0.4, -0.7, -2, 1, 0).refusals())
+                .containsExactly(Refusal.UNCERTIFIED_SUM, Refusal.UNCERTIFIED_SUM);
+        assertThat(counts).isOne();
+        assertThat(partner.logText()).doesNotContain("\"what\":\"scores\"");
     }
 
     @Test
@@ -273,7 +335,7 @@ class JoinedSumTest {
     @Test
     void aTicketIsSpentByAPassThatIsRefused() {
         assertThat(stream().refusals()).isEmpty();
-        assertThat(pass(0, 0, 0, 0, 40, 0).refusals()).isNotEmpty();
+        assertThat(pass(0, 0, 0, 0, 100, 0).refusals()).isNotEmpty();
 
         assertThat(pass(0, USUAL).refusals()).containsExactly(Refusal.PEER_LOST, Refusal.PEER_LOST);
     }
@@ -341,7 +403,16 @@ class JoinedSumTest {
         RowExpr flag = LOANS.select(0).zip(BinaryOp.GREATER, RowExpr.constant(1.5));
         partnersColumns = RowExpr.concat(List.of(LOANS.select(0), flag.zip(BinaryOp.MULTIPLY, LOANS.select(3))));
 
-        assertThat(stream().lenders.join().message().hasOrder()).isTrue();
+        assertThat(askOnce(
+                                STREAM.toBuilder(),
+                                lenders(USUAL).streamed(),
+                                partners(USUAL).streamed(),
+                                List.of())
+                        .lenders
+                        .join()
+                        .message()
+                        .hasOrder())
+                .isTrue();
         assertThat(maskedLines()).isZero();
     }
 
@@ -379,9 +450,7 @@ class JoinedSumTest {
 
     private Try stream() {
         return ask(
-                Wire.Joined.newBuilder().setStream(Wire.Nothing.getDefaultInstance()),
-                lenders(USUAL).streamed(),
-                partners(USUAL).streamed());
+                STREAM.toBuilder(), lenders(USUAL).streamed(), partners(USUAL).streamed());
     }
 
     private Try pass(int ticket, double... coefficients) {
@@ -408,11 +477,37 @@ class JoinedSumTest {
         start();
     }
 
+    /** It supplies a secret count if the sites order one. A pass then takes the next ticket. */
     private Try ask(Wire.Joined.Builder step, Fragment lenders, Fragment partners) {
+        Try first = askOnce(step, lenders, partners, List.of());
+        if (!first.refusals().isEmpty() || !first.lenders.join().message().hasOrder()) {
+            return first;
+        }
+        counts++;
+        Wire.Supplies toLender =
+                DealerRandomness.seeded(first.lenders.join().message().getOrder());
+        Wire.Supplies toPartner =
+                DealerRandomness.seeded(first.partners.join().message().getOrder());
+        try {
+            toPartner = DealerRandomness.corrected(
+                    SecretCountShape.of(rows, toLender.getOrder()), toLender, toPartner, THROTTLE);
+        } catch (InterruptedException e) {
+            throw new AssertionError(e);
+        }
+        return askOnce(
+                step.hasTicket() ? step.setTicket(step.getTicket() + 1) : step,
+                lenders,
+                partners,
+                List.of(toLender, toPartner));
+    }
+
+    private Try askOnce(Wire.Joined.Builder step, Fragment lenders, Fragment partners, List<Wire.Supplies> supplies) {
         Stamp stamp = new Stamp(ATTEMPT, ++steps, 1);
+        List<Wire.Deal.Builder> deals = List.of(deal(true, step).toBuilder(), deal(false, step).toBuilder());
+        IntStream.range(0, supplies.size()).forEach(at -> deals.get(at).setSupplies(supplies.get(at)));
         return new Try(
-                lender.take(stamp, deal(true, step), lenders, wanted::get),
-                partner.take(stamp, deal(false, step), partners, wanted::get));
+                lender.take(stamp, deals.getFirst().build(), lenders, wanted::get),
+                partner.take(stamp, deals.getLast().build(), partners, wanted::get));
     }
 
     private Wire.Deal deal(boolean calls, Wire.Joined.Builder step) {

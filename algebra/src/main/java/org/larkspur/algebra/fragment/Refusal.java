@@ -68,8 +68,8 @@ public enum Refusal implements Answer {
             "Merge rare categories, or choose filters that differ in at least 50 rows, or none, at every lender."),
     UNCERTIFIED_SUM(
             ErrorCode.TOO_FEW_ROWS,
-            "a cell of this gradient over two sites' columns cannot be shown to rest on enough rows, none of them dominant",
-            "Take smaller steps or add a penalty, since steep coefficients leave few rows with a residual. Or centre the columns, cap heavy tails, and merge rare categories."),
+            "a cell of this sum over two sites' columns cannot be shown to rest on enough rows, none of them dominant",
+            "Take smaller steps or add a penalty, since steep coefficients leave few rows with a residual. Or centre the columns, cap heavy tails, and merge rare categories. A score with only a few values can be validated only if none of them is rare."),
     SCORE_OUT_OF_RANGE(
             ErrorCode.NUMERICALLY_UNSTABLE,
             "a row's score is not finite, or the partner's part of it is more than 493 from its mean",

@@ -85,7 +85,8 @@ final class JoinedPair implements AutoCloseable {
 
     private PairSteps.Replies tryOnce(PairSteps steps, Function<Pairing.Party, LogitGradient> sides, int harmonics)
             throws InterruptedException {
-        if (nextTicket >= TicketMasks.TICKETS) {
+        // A pass that orders a secret count spends two.
+        if (nextTicket + 2 > TicketMasks.TICKETS) {
             PairSteps.Replies streamed = steps.ask(
                     party -> sides.apply(party).streamed(),
                     (party, _) -> dealTo(party, joined().setStream(Wire.Nothing.getDefaultInstance())));

@@ -15,7 +15,7 @@ record BulkOverlap(int callerStep, int hostStep, long leastShared) {
         double bestMargin = 1;
         for (int k = 0; k < MagnitudeBound.OUTLINE_STEPS - 1; k++) {
             for (int l = 0; l < MagnitudeBound.OUTLINE_STEPS - 1; l++) {
-                long needed = rowsNeeded(Math.scalb(1.0, -k - l), rules, all);
+                long needed = rowsNeeded(Math.scalb(1.0, -k - l), 2, rules.leadingRows(), rules, all);
                 double margin =
                         (double) callers.getRows(k) * (double) hosts.getRows(l) / (double) all / (double) needed;
                 if (margin > bestMargin) {
@@ -27,13 +27,15 @@ record BulkOverlap(int callerStep, int hostStep, long leastShared) {
         return best;
     }
 
-    /** @param height what each of them adds at least, in a unit that no term exceeds */
-    private static long rowsNeeded(double height, Rules rules, long all) {
-        int leading = rules.leadingRows();
+    /**
+     * @param height what each of them adds at least, in a unit that no term exceeds
+     * @param twoLargest an upper bound on the sum of so many terms, as {@code leading} is for rule 4's other test
+     */
+    static long rowsNeeded(double height, double twoLargest, double leading, Rules rules, long all) {
         long rows = rules.threshold();
         while (rows <= all
-                && (rules.dominated(2, 2 + (double) (rows - 2) * height)
-                        || rules.concentrated(leading, (double) (rows - leading) * height, all))) {
+                && (rules.dominated(twoLargest, twoLargest + (double) (rows - 2) * height)
+                        || rules.concentrated(leading, (double) (rows - rules.leadingRows()) * height, all))) {
             rows += Math.ceilDiv(rows, 8);
         }
         return rows;

@@ -2,11 +2,15 @@ package org.larkspur.gate.joint;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Fragment;
@@ -25,6 +29,7 @@ import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.masked.CpuThrottle;
 import org.larkspur.protocol.masked.MaskedProductShape;
+import org.larkspur.protocol.masked.SecretCountShape;
 
 /**
  * Judges a logistic gradient over a lender's and a partner's columns, together with the peer and before a value is masked. It
@@ -52,6 +57,9 @@ public final class JoinedGate {
         RingMatrix pass(Supplier<ScoreReader> scores, Reach reach, long leftOut)
                 throws IOException, InterruptedException;
     }
+
+    /** @param order for the supplies of a secret count, without which the sum is not yet certified */
+    private record Certificate(Reach reach, Optional<AdditiveShare> order) {}
 
     private final MaskedProductShape shape;
     private final Rules rules;
@@ -112,12 +120,18 @@ public final class JoinedGate {
 
     /**
      * @param verdict on the site's own gradient, as if a job had asked for it
+     * @return a share, or an order for the supplies of a secret count
      * @throws Declined if a rule is broken, or cannot be shown to hold
      */
-    public AdditiveShare release(JoinedColumns table, LogitGradient own, Verdict verdict, Passing passing)
+    public AdditiveShare release(
+            JoinedColumns table, LogitGradient own, Verdict verdict, JointGate.Counting counting, Passing passing)
             throws IOException, InterruptedException {
         Supplier<ScoreReader> scores = scoresOf(table, own, verdict);
-        RingMatrix cells = passing.pass(scores, certify(new ScoreSurvey(table, peer.calls()), scores));
+        Certificate certificate = certify(new ScoreSurvey(table, peer.calls()), scores, counting);
+        if (certificate.order().isPresent()) {
+            return certificate.order().get();
+        }
+        RingMatrix cells = passing.pass(scores, certificate.reach());
         cells.add(Cover.draw(table.coverBits));
         Wire.Share.Builder share = Wire.Share.newBuilder().setCells(ByteString.copyFrom(cells.toBytes()));
         table.columns.forEach(column -> share.addExponents(column.exponent()));
@@ -126,12 +140,20 @@ public final class JoinedGate {
 
     /** The same for the {@link ScoreWaves} of the gradient's score. They leave only if the site's own gradient could. */
     public AdditiveShare releaseWaves(
-            JoinedColumns table, LogitGradient own, int harmonics, Verdict verdict, Waving waving)
+            JoinedColumns table,
+            LogitGradient own,
+            int harmonics,
+            Verdict verdict,
+            JointGate.Counting counting,
+            Waving waving)
             throws IOException, InterruptedException {
         Supplier<ScoreReader> scores = scoresOf(table, own, verdict);
         WaveSurvey survey = new WaveSurvey(rules, peer.calls(), harmonics);
-        Reach reach = certify(survey, scores);
-        RingMatrix cells = waving.pass(scores, reach, survey.leftOut());
+        Certificate certificate = certify(survey, scores, counting);
+        if (certificate.order().isPresent()) {
+            return certificate.order().get();
+        }
+        RingMatrix cells = waving.pass(scores, certificate.reach(), survey.leftOut());
         cells.add(Cover.draw(Cover.bitsOfWaves(harmonics)));
         return new AdditiveShare(
                 Wire.Share.newBuilder()
@@ -175,13 +197,13 @@ public final class JoinedGate {
         return peer.calls() ? heard : -centre;
     }
 
-    private void measure(PassSurvey survey, Supplier<ScoreReader> scores) throws InterruptedException {
+    private void measure(Consumer<ScoreReader> readNext, Supplier<ScoreReader> scores) throws InterruptedException {
         try (ScoreReader reader = scores.get()) {
             for (long first = 0; first < shape.rows(); first += shape.blockRowsFrom(first)) {
                 int rows = shape.blockRowsFrom(first);
                 throttle.work(() -> {
                     for (int row = 0; row < rows; row++) {
-                        survey.measureNext(reader);
+                        readNext.accept(reader);
                     }
                 });
             }
@@ -191,8 +213,9 @@ public final class JoinedGate {
         }
     }
 
-    private Reach certify(PassSurvey survey, Supplier<ScoreReader> scores) throws IOException, InterruptedException {
-        measure(survey, scores);
+    private Certificate certify(PassSurvey survey, Supplier<ScoreReader> scores, JointGate.Counting counting)
+            throws IOException, InterruptedException {
+        measure(survey::measureNext, scores);
         Reach own = survey.reach();
         PeerWire.Floor theirs = peer.swap(
                 "floor",
@@ -205,10 +228,61 @@ public final class JoinedGate {
                 minRows());
         require(theirs.getRowsCount() == CurveFloor.STEPS
                 && theirs.getRowsList().stream().allMatch(count -> count >= 0 && count <= shape.rows()));
-        if (!theirs.getNoRows() && !survey.certifies(CurveFloor.of(theirs.getRowsList()), shape.rows())) {
-            throw Declined.because(Refusal.UNCERTIFIED_SUM);
+        List<Doubt> doubts =
+                theirs.getNoRows() ? List.of() : survey.doubts(CurveFloor.of(theirs.getRowsList()), shape.rows());
+        return new Certificate(
+                peer.calls() ? new Reach(theirs.getReach()) : own, settle(doubts, survey, scores, counting));
+    }
+
+    /** A site's sets are numbered: first those that its peer may name, and then those of its own doubts. */
+    private Optional<AdditiveShare> settle(
+            List<Doubt> doubts, PassSurvey survey, Supplier<ScoreReader> scores, JointGate.Counting counting)
+            throws IOException, InterruptedException {
+        PeerWire.Doubts own = PeerWire.Doubts.newBuilder()
+                .addAllDoubts(doubts.stream().map(Doubt::told).toList())
+                .build();
+        PeerWire.Doubts theirs = peer.swap("doubts", own);
+        UncertainOverlaps overlaps = new UncertainOverlaps(true);
+        add(peer.calls() ? own : theirs, true, overlaps);
+        add(peer.calls() ? theirs : own, false, overlaps);
+        CommonScores common = new CommonScores(rules.threshold());
+        if (theirs.getDoubtsList().stream().anyMatch(doubt -> doubt.getSet() == Doubt.RARE_SCORES)) {
+            measure(reader -> common.add(reader.next()), scores);
         }
-        return peer.calls() ? new Reach(theirs.getReach()) : own;
+        List<ToDoubleFunction<ScoreReader>> sets = new ArrayList<>();
+        IntStream.range(0, Doubt.RARE_SCORES).forEach(step -> sets.add(row -> Math.scalb(survey.floorAt(row), step)));
+        sets.add(row -> common.has(row.score()) ? 0 : 1);
+        doubts.forEach(doubt -> sets.add(doubt.own()));
+        return JointGate.settle(
+                overlaps,
+                counting,
+                chosen -> members(chosen.stream().map(sets::get).toList(), scores.get()));
+    }
+
+    private void add(PeerWire.Doubts told, boolean lenders, UncertainOverlaps overlaps) {
+        int own = Doubt.RARE_SCORES;
+        for (PeerWire.Doubts.Doubt doubt : told.getDoubtsList()) {
+            own++;
+            require(doubt.getSet() >= 0 && doubt.getSet() <= (lenders ? Doubt.RARE_SCORES : Doubt.RARE_SCORES - 1));
+            require(doubt.getLeastRows() >= rules.threshold() && doubt.getLeastRows() <= shape.rows());
+            int callerSet = lenders ? own : doubt.getSet();
+            int hostSet = lenders ? doubt.getSet() : own;
+            if (doubt.getMayBeNone()) {
+                overlaps.add(callerSet, hostSet, doubt.getLeastRows());
+            } else {
+                overlaps.addMustMeet(callerSet, hostSet, doubt.getLeastRows());
+            }
+        }
+    }
+
+    private static JointGate.Members members(List<ToDoubleFunction<ScoreReader>> sets, ScoreReader reader) {
+        return new JointGate.Members(
+                members -> {
+                    reader.next();
+                    Arrays.setAll(members, set -> (long)
+                            (SecretCountShape.GRADES * Math.min(1, sets.get(set).applyAsDouble(reader))));
+                },
+                reader::close);
     }
 
     private OptionalLong minRows() {

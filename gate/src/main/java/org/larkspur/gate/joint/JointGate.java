@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.larkspur.algebra.fragment.Fragment;
@@ -48,9 +49,12 @@ public final class JointGate {
          * @return what the dealer must supply first, or else nothing, and then every overlap is empty or large enough
          * @throws Declined if one is not
          */
-        Optional<Wire.Order> count(UncertainOverlaps doubts, Aspects aspects, List<RowSubset> sets)
+        Optional<Wire.Order> count(UncertainOverlaps doubts, Function<List<Integer>, Members> sets)
                 throws IOException, InterruptedException;
     }
+
+    /** One pass over some of this site's sets of rows. */
+    public record Members(Consumer<long[]> ofNextRow, Runnable close) {}
 
     /** The product under masks. */
     public interface Multiplying {
@@ -125,9 +129,16 @@ public final class JointGate {
     /** Empty once every cell is certified. Otherwise an order for the supplies of the count that this takes. */
     Optional<AdditiveShare> certify(Survey survey, Counting counting) throws IOException, InterruptedException {
         UncertainOverlaps doubts = agree(survey, minRows());
+        return settle(doubts, counting, survey::members);
+    }
+
+    /** Empty if no doubt is left. Otherwise an order for the supplies of a count. */
+    static Optional<AdditiveShare> settle(
+            UncertainOverlaps doubts, Counting counting, Function<List<Integer>, Members> sets)
+            throws IOException, InterruptedException {
         return doubts.isEmpty()
                 ? Optional.empty()
-                : counting.count(doubts, survey.aspects(), survey.sets())
+                : counting.count(doubts, sets)
                         .map(order -> new AdditiveShare(
                                 Wire.Share.newBuilder().setOrder(order).build(), 0, OptionalLong.empty()));
     }
@@ -146,7 +157,7 @@ public final class JointGate {
         Outline callers = peer.calls() ? own : theirs;
         Outline hosts = peer.calls() ? theirs : own;
         byte[] conditions = lowestConditions(survey.magnitudeBounds(), theirs);
-        UncertainOverlaps doubts = new UncertainOverlaps();
+        UncertainOverlaps doubts = new UncertainOverlaps(false);
         for (int cell = 0; cell < conditions.length; cell++) {
             if (conditions[cell] == CellCondition.HOPELESS) {
                 BulkOverlap bulk = BulkOverlap.of(

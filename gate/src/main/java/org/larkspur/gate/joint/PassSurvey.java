@@ -21,6 +21,13 @@ sealed interface PassSurvey permits ScoreSurvey, WaveSurvey {
     /** The site's {@link CurveFloor}, as the peer may see it. */
     List<Long> shown(long all);
 
-    /** Rule 4, in whatever order the peer's rows lie. */
-    boolean certifies(MagnitudeBound peers, long all);
+    /** The factor of the reader's row that that floor counts. It is 0 outside the cohort. */
+    double floorAt(ScoreReader row);
+
+    /**
+     * What does not hold in every order of the peer's rows.
+     *
+     * @throws Declined if it is unlikely to hold in their true order
+     */
+    List<Doubt> doubts(MagnitudeBound peers, long all);
 }

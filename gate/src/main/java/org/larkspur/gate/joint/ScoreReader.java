@@ -14,6 +14,7 @@ public final class ScoreReader implements AutoCloseable {
     private final double[] coefficients;
     private final double shift;
     private double[] cells = {};
+    private double score;
 
     ScoreReader(LogitGradient own, double shift, Function<List<RowExpr>, RowStream> range) {
         this.rows = JoinedColumns.operand(own.columnSums(), range).read(List.of(own.label()));
@@ -24,7 +25,7 @@ public final class ScoreReader implements AutoCloseable {
     /** Moves to the next row, and returns its score. Outside the cohort that is minus infinity, which leaves no residual. */
     public double next() {
         cells = rows.next();
-        double score = shift;
+        score = shift;
         for (int col = 0; col < coefficients.length; col++) {
             score += cells[col] * coefficients[col];
         }
@@ -34,6 +35,11 @@ public final class ScoreReader implements AutoCloseable {
     /** Zero outside the cohort. */
     public double label() {
         return inCohort() ? rows.firstExtra() : 0;
+    }
+
+    /** The same row's again, if it is in the cohort. */
+    double score() {
+        return score;
     }
 
     boolean inCohort() {

@@ -1,5 +1,6 @@
 package org.larkspur.gate.joint;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Refusal;
@@ -40,15 +41,12 @@ final class ScoreSurvey implements PassSurvey {
         hasOtherLabels |= label != 0 && label != 1;
         peak = Math.max(peak, Math.abs(score));
         if (Double.isFinite(score)) {
-            double floor = lends ? 1 / (1 + Math.exp(label == 1 ? score : -score)) : Math.exp(-Math.abs(score));
+            double floor = floorAt(reader);
             scores.add(score, 1);
             residuals.add(label == 1 ? -floor : floor, 1);
             curve.add(floor);
             for (int col = 0; col < terms.size(); col++) {
-                terms.get(col)
-                        .add(floor
-                                * Math.abs(reader.cell(col))
-                                / table.columns.get(col).unit());
+                terms.get(col).add(floor * sizeOfCell(reader, col));
             }
         }
     }
@@ -74,9 +72,19 @@ final class ScoreSurvey implements PassSurvey {
         return curve.shown(table.rules, all);
     }
 
-    /** Rule 4 for each of this site's columns, in whatever order the peer's rows lie. No residual exceeds 1. */
     @Override
-    public boolean certifies(MagnitudeBound peers, long all) {
+    public double floorAt(ScoreReader row) {
+        double score = row.score();
+        if (!row.inCohort()) {
+            return 0;
+        }
+        return lends ? 1 / (1 + Math.exp(row.label() == 1 ? score : -score)) : Math.exp(-Math.abs(score));
+    }
+
+    /** Rule 4 for each of this site's columns. No residual exceeds 1. */
+    @Override
+    public List<Doubt> doubts(MagnitudeBound peers, long all) {
+        List<Doubt> doubts = new ArrayList<>();
         Rules rules = table.rules;
         for (int col = 0; col < terms.size(); col++) {
             JoinedColumns.Column column = table.columns.get(col);
@@ -89,9 +97,21 @@ final class ScoreSurvey implements PassSurvey {
                             all,
                             rest -> rest > 0 && !rules.concentrated(column.leading(), rest, column.nonZero()));
             if (column.nonZero() > 0 && !passes) {
-                return false;
+                int doubted = col;
+                doubts.add(Doubt.ofCell(
+                        row -> floorAt(row) * sizeOfCell(row, doubted),
+                        own,
+                        peers,
+                        column.twoLargest(),
+                        column.leading(),
+                        rules,
+                        all));
             }
         }
-        return true;
+        return doubts;
+    }
+
+    private double sizeOfCell(ScoreReader row, int col) {
+        return Math.abs(row.cell(col)) / table.columns.get(col).unit();
     }
 }

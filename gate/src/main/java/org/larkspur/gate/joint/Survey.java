@@ -1,5 +1,6 @@
 package org.larkspur.gate.joint;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -59,12 +60,25 @@ final class Survey {
         return columns.get(col).joined(rules, shape.rows());
     }
 
-    Aspects aspects() {
-        return aspects;
+    /** 1 for each of those {@link #sets} that has the row. */
+    JointGate.Members members(List<Integer> positions) {
+        List<RowSubset> chosen = positions.stream().map(sets()::get).toList();
+        Aspects.AspectReader reader = aspects.read();
+        return new JointGate.Members(
+                members -> {
+                    double[] row = reader.next();
+                    Arrays.setAll(members, set -> chosen.get(set).contains(row) ? 1 : 0);
+                },
+                reader::close);
+    }
+
+    /** The least power of two that no row's weight exceeds. */
+    double unitOfWeights() {
+        return columns.get(aspects.columns()).unit();
     }
 
     /** Those of the outline, and then for each of its columns the rows that reach each step, as {@link #setReaching} numbers them. */
-    List<RowSubset> sets() {
+    private List<RowSubset> sets() {
         Stream<RowSubset> steps = aspects.judged()
                 .boxed()
                 .flatMap(cell -> IntStream.range(0, MagnitudeBound.OUTLINE_STEPS)

@@ -21,6 +21,18 @@ public final class UncertainOverlaps {
     private final Map<Pair, Long> leastShared = new LinkedHashMap<>();
     private final Set<Pair> mustMeet = new HashSet<>();
 
+    private final boolean graded;
+
+    /** @param graded as in {@link SecretCountShape} */
+    UncertainOverlaps(boolean graded) {
+        this.graded = graded;
+    }
+
+    /** If a pair falls short. */
+    public Refusal refusal() {
+        return graded ? Refusal.UNCERTIFIED_SUM : Refusal.FEW_SHARED_ROWS;
+    }
+
     /** The same for sets that may not even share no rows. */
     void addMustMeet(int callerSet, int hostSet, long least) {
         add(callerSet, hostSet, least);
@@ -42,7 +54,7 @@ public final class UncertainOverlaps {
     }
 
     public SecretCountShape order(long all) {
-        return new SecretCountShape(all, rows.size(), cols.size(), leastShared.size());
+        return new SecretCountShape(all, rows.size(), cols.size(), leastShared.size(), graded);
     }
 
     public Set<Integer> callerSets() {
@@ -65,7 +77,9 @@ public final class UncertainOverlaps {
     }
 
     /** In the order of the pairs. */
-    public long[] leastShared() {
-        return leastShared.values().stream().mapToLong(Long::longValue).toArray();
+    public long[] leastShared(SecretCountShape order) {
+        return leastShared.values().stream()
+                .mapToLong(least -> least * order.wholeRow())
+                .toArray();
     }
 }

@@ -1,6 +1,8 @@
 package org.larkspur.gate.joint;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.ScoreWaves;
 import org.larkspur.gate.Declined;
@@ -13,10 +15,18 @@ import org.larkspur.kernels.ring.SharedWaves;
  * Certifies {@link ScoreWaves}. Each row of a class adds a point of the unit circle to each of its harmonics, so none dominates. But if
  * the other rows all had one position, a few would stand out. So the score must vary, and must not lie where the sigmoid is flat. The
  * floor is on the sigmoid's slope, which at a + b is at least the slope at a times exp(-|b|).
+ *
+ * <p>So many harmonics also determine as many heaps of equal scores, with their places and their rows. Where the lender's part has
+ * no more values than that in a class, the rows with a rare part of the partner's must be enough to hide one another, or be none.
  */
 final class WaveSurvey implements PassSurvey {
     /** Beyond this score the slope is under a hundredth of its greatest. */
     private static final double FLAT = 6;
+
+    /** Scores count as different only in different cells of this size, since a narrow cluster is as good as a heap. */
+    private static final double CELL = 1.0 / 64;
+
+    private static final int CELLS = (int) (2 * FLAT / CELL) + 1;
 
     private final Rules rules;
     private final boolean lends;
@@ -26,6 +36,7 @@ final class WaveSurvey implements PassSurvey {
     /** By class. The partner has only the first. */
     private final List<Variety> scores;
 
+    private final long[][] rowsByCell = new long[2][CELLS];
     private final long[] counts = new long[2];
     private final long[] sloping = new long[2];
     private long leftOut;
@@ -51,11 +62,11 @@ final class WaveSurvey implements PassSurvey {
         peak = Math.max(peak, Math.abs(score));
         if (Double.isFinite(score)) {
             int of = label == 1 ? 1 : 0;
-            double odds = Math.exp(-Math.abs(score));
+            rowsByCell[of][(int) ((Math.clamp(score, -FLAT, FLAT) + FLAT) / CELL)]++;
             scores.get(of).add(score, 1);
             counts[of]++;
             sloping[of] += Math.abs(score) <= FLAT ? 1 : 0;
-            slopes.add(lends ? Math.min(1, 4 * odds / ((1 + odds) * (1 + odds))) : odds);
+            slopes.add(floorAt(reader));
         }
     }
 
@@ -92,9 +103,38 @@ final class WaveSurvey implements PassSurvey {
     }
 
     @Override
-    public boolean certifies(MagnitudeBound peers, long all) {
+    public double floorAt(ScoreReader row) {
+        double odds = row.inCohort() ? Math.exp(-Math.abs(row.score())) : 0;
+        return lends ? Math.min(1, 4 * odds / ((1 + odds) * (1 + odds))) : odds;
+    }
+
+    @Override
+    public List<Doubt> doubts(MagnitudeBound peers, long all) {
+        List<Doubt> doubts = new ArrayList<>();
         MagnitudeBound own = slopes.fine();
-        return isEmpty() || (own.spreads(peers, rules, all) && own.hasRest(peers, rules, all, all));
+        if (!isEmpty() && !(own.spreads(peers, rules, all) && own.hasRest(peers, rules, all, all))) {
+            doubts.add(Doubt.ofCell(this::floorAt, own, peers, 2, rules.leadingRows(), rules, all));
+        }
+        IntStream.range(0, counts.length)
+                .filter(of -> lends && counts[of] > 0 && cellsOf(of).count() <= harmonics)
+                .forEach(of -> doubts.add(new Doubt(
+                        row -> row.inCohort() && row.label() == of ? 1 : 0,
+                        Doubt.RARE_SCORES,
+                        rules.threshold(),
+                        !rules.few(rowsWithARareScore(of)))));
+        return doubts;
+    }
+
+    private IntStream cellsOf(int label) {
+        return IntStream.range(0, CELLS).filter(cell -> rowsByCell[label][cell] > 0);
+    }
+
+    /** If they are few, only a partner's part that varies can hide them. */
+    private long rowsWithARareScore(int label) {
+        return cellsOf(label)
+                .filter(cell -> rules.few(rowsByCell[0][cell] + rowsByCell[1][cell]))
+                .mapToLong(cell -> rowsByCell[label][cell])
+                .sum();
     }
 
     /** The rows outside the cohort. */

@@ -17,6 +17,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.reference.PlainEvaluator;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.gate.Declined;
 import org.larkspur.gate.RowStream;
 import org.larkspur.gate.Rules;
 import org.larkspur.kernels.dense.Cellwise;
@@ -65,7 +66,8 @@ class CurveFloorTest {
 
     @Test
     void anOrdinaryScorecardIsCertifiedEvenAtASmallLenderOrInACohort() {
-        for (Matrix book : List.of(book(1500, 0.7, 0.7, 1, 1, 0), book(8000, 0.7, 0.7, 0.3, 1, 0))) {
+        for (Matrix book : List.of(
+                book(1500, 0.7, 0.7, 1, 1, 0), book(8000, 0.7, 0.7, 0.3, 1, 0), book(20_000, 0.7, 0.7, 0.02, 1, 0))) {
             assertThat(certifies(book, X)).isTrue();
             assertThat(certifies(book, Z)).isTrue();
         }
@@ -127,17 +129,42 @@ class CurveFloorTest {
         ScoreSurvey lenders = survey(book, true);
         ScoreSurvey partners = survey(book, false);
         ScoreSurvey own = column == X ? lenders : partners;
-        return own.certifies(CurveFloor.of((column == X ? partners : lenders).shown(book.rows())), book.rows());
+        ScoreSurvey peers = column == X ? partners : lenders;
+        try {
+            return own.doubts(CurveFloor.of(peers.shown(book.rows())), book.rows()).stream()
+                    .allMatch(doubt -> overlapOf(doubt, peers, book, column == X) >= doubt.leastRows());
+        } catch (Declined _) {
+            return false;
+        }
+    }
+
+    /** As the secret count finds it, but without rounding down. */
+    private static double overlapOf(Doubt doubt, ScoreSurvey peers, Matrix book, boolean lenders) {
+        double overlap = 0;
+        try (ScoreReader own = new ScoreReader(side(lenders), 0, rowsOf(book));
+                ScoreReader theirs = new ScoreReader(side(!lenders), 0, rowsOf(book))) {
+            for (int row = 0; row < book.rows(); row++) {
+                own.next();
+                theirs.next();
+                overlap += Math.min(1, doubt.own().applyAsDouble(own))
+                        * Math.min(1, Math.scalb(peers.floorAt(theirs), doubt.peersSet()));
+            }
+        }
+        return overlap;
     }
 
     /** The score is the second column. Only the first is certified. */
-    private static ScoreSurvey survey(Matrix book, boolean lends) {
+    private static LogitGradient side(boolean lends) {
         Cohort cohort = new Cohort(DATA, lends ? List.of(ALL.select(INSIDE)) : List.of());
-        LogitGradient own = new LogitGradient(
+        return new LogitGradient(
                 cohort,
                 lends ? ALL.select(X, A) : ALL.select(Z, B),
                 Matrix.column(0, 1),
                 lends ? ALL.select(LABEL) : RowExpr.constant(0));
+    }
+
+    private static ScoreSurvey survey(Matrix book, boolean lends) {
+        LogitGradient own = side(lends);
         double[] cells = IntStream.range(0, book.rows())
                 .mapToDouble(row -> lends ? book.get(row, X) * book.get(row, INSIDE) : book.get(row, Z))
                 .toArray();

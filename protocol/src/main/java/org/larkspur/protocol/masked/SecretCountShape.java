@@ -7,8 +7,12 @@ import org.larkspur.protocol.Wire;
 /**
  * The size of one secret count: how many sets of rows each site brings, and of how many pairs of them the overlap is to
  * be judged. That is all that the dealer learns of it.
+ *
+ * @param graded whether a row belongs to a set by some of {@link #GRADES} parts, and not wholly or not at all
  */
-public record SecretCountShape(long rows, int callerSets, int hostSets, int pairs) {
+public record SecretCountShape(long rows, int callerSets, int hostSets, int pairs, boolean graded) {
+    public static final int GRADES = 16;
+
     /** Their triples are at most 11 MB. */
     public static final int MOST_PAIRS = 1 << 14;
 
@@ -19,7 +23,8 @@ public record SecretCountShape(long rows, int callerSets, int hostSets, int pair
     }
 
     public static SecretCountShape of(long rows, Wire.Order order) {
-        return new SecretCountShape(rows, order.getCallerSets(), order.getHostSets(), order.getPairs());
+        return new SecretCountShape(
+                rows, order.getCallerSets(), order.getHostSets(), order.getPairs(), order.getGraded());
     }
 
     public static boolean fits(int callerSets, int hostSets, int pairs) {
@@ -31,6 +36,7 @@ public record SecretCountShape(long rows, int callerSets, int hostSets, int pair
                 .setCallerSets(callerSets)
                 .setHostSets(hostSets)
                 .setPairs(pairs)
+                .setGraded(graded)
                 .setTicket(ticket)
                 .build();
     }
@@ -44,9 +50,14 @@ public record SecretCountShape(long rows, int callerSets, int hostSets, int pair
         return new MaskedProductShape(rows, callerSets + 1, hostSets);
     }
 
-    /** An overlap less its bound lies between -rows - 1 and rows, so the bit above these is its sign. */
+    /** What a row that is wholly in two sets adds to their overlap. */
+    public long wholeRow() {
+        return graded ? GRADES * GRADES : 1;
+    }
+
+    /** An overlap less its bound is under the overlap of all rows, or one more row below zero. The bit above these is its sign. */
     public int valueBits() {
-        return Long.SIZE - Long.numberOfLeadingZeros(rows);
+        return Long.SIZE - Long.numberOfLeadingZeros((rows + 1) * wholeRow() - 1);
     }
 
     /** Each pair is compared with two bounds, at one gate for each bit. */
