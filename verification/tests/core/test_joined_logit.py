@@ -8,6 +8,7 @@ import larkspur
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose
+from sklearn.linear_model import LogisticRegression
 
 from ...harness.cluster import eventually, running_cluster
 from ...harness.data import key_of, write_csv, write_split
@@ -22,6 +23,7 @@ X = np.column_stack([RANDOM.normal(size=(ROWS, 2)), RANDOM.random(ROWS) < 0.3])
 Z = np.column_stack([0.6 * X[:, 0] + RANDOM.normal(size=ROWS), RANDOM.random(ROWS) < 0.1])
 W = references.with_ones(np.hstack([X, Z]))
 Y = (RANDOM.random((ROWS, 1)) < references.sigmoid(W @ [[0.5], [-0.4], [0.3], [0.7], [0.8], [-2]])).astype(float)
+SIZES = RANDOM.uniform(0.2, 5, (ROWS, 1))
 
 READ = 'y = read("defaults"); A = cbind(read("loans"), read("bureau")); n = nrow(A)\n'
 DESCENT = """
@@ -38,6 +40,7 @@ def joined(tmp_path_factory):
     folder = tmp_path_factory.mktemp("logit")
     write_split(folder / "data", "loans", X, LENDERS)
     write_split(folder / "data", "defaults", Y, LENDERS)
+    write_split(folder / "data", "sizes", SIZES, LENDERS)
     write_csv(folder / "data" / "credit" / "bureau.csv", key_of(np.arange(ROWS)), Z)
     with running_cluster(folder / "run", folder / "data", rtt_ms=1, allow_masked_joins=True, dealers=2) as cluster:
         yield cluster
@@ -53,6 +56,11 @@ def shares_outranked(p, y, of):
     """For each row of one class, of the other class's rows. A tie counts half."""
     others = np.sort(p[y != of])
     return sum(np.searchsorted(others, p[y == of], side) for side in ("left", "right")) / (2 * len(others))
+
+
+def standard_errors(beta, weights, ridge):
+    p = references.sigmoid(W @ beta)
+    return np.sqrt(np.diag(np.linalg.inv(W.T @ (W * weights * p * (1 - p)) + np.diag([ridge] * 5 + [0]))))
 
 
 def explain(cluster, script, args):
@@ -130,6 +138,26 @@ def test_the_library_fits_both_sides_columns_in_one_search(joined):
         model = larkspur.LogisticRegression(penalty=None, client=client).fit("loans", "defaults", columns)
 
     assert_allclose(np.append(model.coef_, model.intercept_), references.newton(W, Y, 0)[0].ravel(), rtol=1e-9)
+    assert len([line for line in joined.boundary_log("north") if line["what"] == "floor"]) - before == model.n_iter_
+    assert_allclose(model.summary().std_error, standard_errors(references.newton(W, Y, 0)[0], 1, 0), rtol=1e-9)
+
+
+@pytest.mark.parametrize(
+    ("class_weight", "sample_weight", "weights"),
+    [("balanced", None, np.where(Y, 1 / Y.mean(), 1 / (1 - Y.mean())) / 2), ({0: 0.7, 1: 2}, "sizes.c1", SIZES * np.where(Y, 2, 0.7))],
+    ids=["balanced", "both"],
+)
+def test_the_library_weighs_the_rows_in_one_search(joined, class_weight, sample_weight, weights):
+    model = larkspur.LogisticRegression(C=0.3, class_weight=class_weight, client=larkspur.connect(joined.folder))
+
+    with admitting_only(joined, ["library"]):
+        before = len([line for line in joined.boundary_log("north") if line["what"] == "floor"])
+        model.fit("loans", "defaults", ["c1", "c2", "c3", "bureau.c1", "bureau.c2"], sample_weight=sample_weight)
+
+    exact = LogisticRegression(C=0.3, solver="newton-cholesky", tol=1e-14).fit(W[:, :-1], Y.ravel(), weights.ravel())
+    beta = np.append(exact.coef_, exact.intercept_)
+    assert_allclose(model.summary().coefficient, beta, rtol=1e-9)
+    assert_allclose(model.summary().std_error, standard_errors(beta[:, None], weights, 1 / 0.3), rtol=1e-9)
     assert len([line for line in joined.boundary_log("north") if line["what"] == "floor"]) - before == model.n_iter_
 
 

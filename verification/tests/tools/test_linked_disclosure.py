@@ -13,6 +13,7 @@ import pytest
 from larkspur import errors
 from numpy.testing import assert_allclose
 from sklearn.linear_model import LogisticRegression, Ridge
+from sklearn.metrics import roc_auc_score
 
 from ...harness.cluster import eventually, running_cluster
 from ..known.marks import known_issue
@@ -208,6 +209,20 @@ def test_a_joined_logit_runs_on_a_fifth_of_the_rows(client):
     cohort = JOINED.fillna({"s0": JOINED.s0.mean()})[JOINED.term == "long"]
     exact = LogisticRegression(C=1e300, solver="newton-cholesky", tol=1e-14).fit(cohort[["amount", "s0"]], cohort.bad)
     assert_allclose(model.coef_, exact.coef_, rtol=1e-9, atol=1e-10)
+
+
+def test_a_joined_scorecard_is_cross_validated(client):
+    model = larkspur.LogisticRegression(encoding="woe", bins=4, penalty=None, client=client)
+
+    checked = larkspur.cross_validate(model, "loans", "bad", ["margin", "bureau.s0"], cv=3)
+
+    fold = checked.estimators[1]
+    alone = model.fit("loans", "bad", ["margin", "bureau.s0"], where="fold(3, 0) != 2")
+    assert_allclose(fold.coef_, alone.coef_, rtol=1e-9)
+    assert checked.folds.auc[2] == pytest.approx(alone.validate("loans", "bad", where="fold(3, 0) == 2").auc, abs=0.005)
+    assert checked.pooled.rows == checked.folds.rows.sum() == len(JOINED)
+    exact = roc_auc_score(JOINED.bad, fold.predict_proba(JOINED.assign(**{"bureau.s0": JOINED.s0}))[:, 1])
+    assert checked.pooled.auc == pytest.approx(exact, abs=0.015)
 
 
 @known_issue("J4: a range's changed values need new rows", symptom="has only 0 new rows")

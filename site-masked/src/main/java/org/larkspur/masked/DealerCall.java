@@ -1,17 +1,16 @@
 package org.larkspur.masked;
 
 import java.util.Optional;
-import java.util.OptionalInt;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.kernels.ring.Reach;
 import org.larkspur.kernels.ring.RingMatrix;
-import org.larkspur.kernels.ring.SigmoidSupplies;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.masked.MaskedProductShape;
+import org.larkspur.protocol.masked.PassShape;
 import org.larkspur.protocol.masked.TicketMasks;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.boundary.ScriptPolicy;
@@ -19,13 +18,11 @@ import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.policy.SitePolicy;
 
 /**
- * What a site asks of this dealer: its part in a stream, or else the supplies for the pass with that ticket.
+ * What a site asks of this dealer: its part in a stream, or else the supplies for a pass.
  *
  * @param cols the caller's
- * @param harmonics 0 unless the pass gives waves
  */
-record DealerCall(
-        Purpose purpose, Key key, boolean byLender, int cols, OptionalInt ticket, Optional<Reach> reach, int harmonics)
+record DealerCall(Purpose purpose, Key key, boolean byLender, int cols, Optional<PassShape> pass, Optional<Reach> reach)
         implements Consent {
     /** Two calls belong to one stream only if they agree on all this, so each site has named the other. */
     record Key(String name, SiteId lender, SiteId partner, MaskedProductShape shape) {
@@ -60,14 +57,15 @@ record DealerCall(
                 key,
                 byLender,
                 (byLender ? shape.callerCols() : shape.hostCols()) - 1,
-                pass ? OptionalInt.of(optIn.getJoined().getTicket()) : OptionalInt.empty(),
-                pass ? Optional.of(new Reach(call.getReach())) : Optional.empty(),
-                JoinedPass.harmonicsOf(optIn.getJoined()));
+                pass ? Optional.of(new PassShape(optIn.getJoined(), shape)) : Optional.empty(),
+                pass ? Optional.of(new Reach(call.getReach())) : Optional.empty());
     }
 
     /** The heap that grows with the reach or the columns: for supplies that wait to be sent, or for copies of the term. */
     long moreBytes() {
-        return reach.map(wide -> (BlockStream.BLOCKS_AHEAD + 4L) * SigmoidSupplies.bytes(TicketMasks.PASS_ROWS, wide))
+        return reach.map(wide -> (BlockStream.BLOCKS_AHEAD + 4L)
+                        * PassSupplier.bytes(
+                                pass.orElseThrow(), pass.orElseThrow().blockRows(), wide))
                 .orElse(4L * cols * TicketMasks.TICKETS * RingMatrix.CELL_BYTES);
     }
 

@@ -12,6 +12,7 @@ import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.masked.CpuThrottle;
+import org.larkspur.protocol.masked.PassShape;
 import org.larkspur.protocol.masked.TicketMasks;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.gateway.MaskedExchange;
@@ -89,7 +90,7 @@ final class DealerService implements AutoCloseable {
         caller.tell(Release.OWN_OPT_IN, PeerWire.OptIn.getDefaultInstance());
         caller.keepAlive();
         try (MaskedOutbox outbox = new MaskedOutbox(caller, BlockStream.BLOCKS_AHEAD)) {
-            if (call.ticket().isPresent()) {
+            if (call.pass().isPresent()) {
                 supply(call, caller, outbox);
             } else {
                 multiply(call, caller, outbox);
@@ -125,14 +126,13 @@ final class DealerService implements AutoCloseable {
 
     private void supply(DealerCall call, PeerSession lender, MaskedOutbox outbox)
             throws IOException, InterruptedException {
-        int ticket = call.ticket().orElseThrow();
+        PassShape pass = call.pass().orElseThrow();
         Stream stream = find(call.key())
-                .filter(known -> known.counter.spend(ticket))
+                .filter(known -> known.counter.spend(pass))
                 .orElseThrow(() -> new IOException("that ticket is unknown here, or spent"));
         lender.tell(Release.PEERS_OPT_IN, PeerWire.Acceptance.getDefaultInstance());
-        new PassSupplier(
-                        await(stream.lender).pass(ticket), await(stream.partner).pass(ticket), outbox, throttle)
-                .supply(call.key().rows(), call.reach().orElseThrow(), call.harmonics());
+        new PassSupplier(await(stream.lender).pass(pass), await(stream.partner).pass(pass), outbox, throttle)
+                .supply(pass, call.reach().orElseThrow());
     }
 
     private synchronized Optional<Stream> find(DealerCall.Key key) {

@@ -4,8 +4,8 @@ import java.io.IOException;
 import org.larkspur.kernels.ring.Reach;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.SharedWaves;
-import org.larkspur.kernels.ring.SigmoidSupplies;
 import org.larkspur.protocol.PeerWire;
+import org.larkspur.protocol.masked.PassShape;
 
 /** The lender's end of what the dealer sends for one pass. */
 final class DealtSupplies {
@@ -21,8 +21,9 @@ final class DealtSupplies {
         this.rowsToCome = rows;
     }
 
-    SigmoidSupplies next(int rows, Reach reach) throws IOException, InterruptedException {
-        return SigmoidSupplies.of(hear(rows, SigmoidSupplies.bytes(rows, reach)), rows, reach);
+    /** As {@link PassSupplier#bytes} lays them out. */
+    byte[] next(PassShape pass, int rows, Reach reach) throws IOException, InterruptedException {
+        return hear(rows, PassSupplier.bytes(pass, rows, reach));
     }
 
     RingMatrix nextWaves(int rows, int harmonics) throws IOException, InterruptedException {

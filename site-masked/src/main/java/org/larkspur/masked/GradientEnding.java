@@ -1,30 +1,37 @@
 package org.larkspur.masked;
 
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.RingProduct;
-import org.larkspur.kernels.ring.SharedSigmoid;
 import org.larkspur.protocol.masked.CpuThrottle;
 import org.larkspur.protocol.masked.MaskedProductShape;
+import org.larkspur.protocol.masked.PassShape;
 import org.larkspur.protocol.masked.TicketMasks;
 
-/** Each site gives the other its shares of the residuals r, less the ticket's masks q, and adds up t(T) (r - q) for its table T. */
+/**
+ * Each site gives the other its shares of the residuals r, less the ticket's masks q, and adds up t(T) (r - q) for its table T. For a
+ * Hessian, r has the weighted slopes for one column after another.
+ */
 final class GradientEnding implements SigmoidPipeline.Ending {
     private final TicketMasks.Pass masks;
     private final Consumer<RingMatrix> table;
     private final CpuThrottle throttle;
     private final int mostRows;
     private final RingMatrix cells;
-    private final RingMatrix product;
+    private final List<RingMatrix> products;
 
     /** @param table fills a block with the next rows of T */
-    GradientEnding(TicketMasks.Pass masks, Consumer<RingMatrix> table, int cols, CpuThrottle throttle) {
+    GradientEnding(PassShape pass, TicketMasks.Pass masks, Consumer<RingMatrix> table, int cols, CpuThrottle throttle) {
         this.masks = masks;
         this.table = table;
         this.throttle = throttle;
-        this.mostRows = Math.min(TicketMasks.PASS_ROWS, MaskedProductShape.BLOCK_CELLS / cols);
+        this.mostRows = Math.min(pass.blockRows(), MaskedProductShape.BLOCK_CELLS / cols);
         this.cells = new RingMatrix(mostRows, cols);
-        this.product = new RingMatrix(cols, 1);
+        this.products = Stream.generate(() -> new RingMatrix(cols, 1))
+                .limit(pass.columns())
+                .toList();
     }
 
     @Override
@@ -33,13 +40,13 @@ final class GradientEnding implements SigmoidPipeline.Ending {
     }
 
     @Override
-    public SigmoidPipeline.Halves split(RingMatrix sigmoids, boolean[] events) {
-        RingMatrix residuals = new RingMatrix(events.length, 1);
-        for (int row = 0; row < events.length; row++) {
-            residuals.set(row, 0, events[row] ? -(1L << SharedSigmoid.BITS) : 0);
+    public SigmoidPipeline.Halves split(RingMatrix curves, long[] labels) {
+        RingMatrix residuals = new RingMatrix(curves.rows(), 1);
+        for (int row = 0; row < labels.length; row++) {
+            residuals.set(row, 0, -labels[row]);
         }
-        residuals.add(sigmoids);
-        RingMatrix message = masks.residuals(events.length);
+        residuals.add(curves);
+        RingMatrix message = masks.residuals(labels.length);
         message.negate();
         message.add(residuals);
         return new SigmoidPipeline.Halves(residuals, message);
@@ -47,17 +54,20 @@ final class GradientEnding implements SigmoidPipeline.Ending {
 
     @Override
     public void add(RingMatrix residuals) throws InterruptedException {
-        for (int first = 0; first < residuals.rows(); first += mostRows) {
-            RingMatrix some = residuals.part(first, Math.min(mostRows, residuals.rows() - first), 0);
-            cells.reshape(some.rows());
+        int rows = residuals.rows() / products.size();
+        for (int first = 0; first < rows; first += mostRows) {
+            int from = first;
+            cells.reshape(Math.min(mostRows, rows - first));
             throttle.work(() -> {
                 table.accept(cells);
-                RingProduct.addCross(cells, some, product);
+                for (int col = 0; col < products.size(); col++) {
+                    RingProduct.addCross(cells, residuals.part(col * rows + from, cells.rows(), 0), products.get(col));
+                }
             });
         }
     }
 
-    RingMatrix product() {
-        return product;
+    RingMatrix product(int col) {
+        return products.get(col);
     }
 }

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.LogitGradient;
-import org.larkspur.algebra.fragment.ScoreWaves;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.joint.AdditiveShare;
@@ -17,57 +17,48 @@ import org.larkspur.gate.joint.JointGate;
 import org.larkspur.gate.joint.ScoreReader;
 import org.larkspur.kernels.ring.Reach;
 import org.larkspur.kernels.ring.RingMatrix;
-import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.masked.CpuThrottle;
 import org.larkspur.protocol.masked.MaskedProductShape;
+import org.larkspur.protocol.masked.PassShape;
 import org.larkspur.protocol.masked.TicketMasks;
 
 /**
- * One logistic gradient over this site's columns and its peer's, or else the {@link ScoreWaves} of its score, on a ticket of their
- * {@link TicketStream}. The ticket is spent before the first byte leaves, whatever comes of the pass.
+ * One logistic gradient over this site's columns and its peer's, or else the waves of its score or some columns of its Hessian, on tickets of their
+ * {@link TicketStream}. They are spent before the first byte leaves, whatever comes of the pass.
  */
 final class JoinedPass implements Protocol {
     private final Assignment assignment;
     private final LogitGradient own;
     private final MaskedProductShape shape;
-    private final int harmonics;
+    private final PassShape pass;
 
     JoinedPass(Assignment assignment) {
         this.assignment = assignment;
         this.own = LogitGradient.of(assignment.side())
                 .filter(gradient -> assignment.calls() || gradient.label().equals(RowExpr.constant(0)))
+                .filter(gradient -> gradient.isWeighted()
+                        == (assignment.calls() && assignment.deal().getJoined().getWeighted()))
                 .orElseThrow(() -> new IllegalArgumentException("not one side of a joined sum"));
         this.shape = assignment.shapeWith(own.columns());
-        this.harmonics = harmonicsOf(assignment.deal().getJoined());
-    }
-
-    /**
-     * @return 0 for a gradient
-     * @throws IllegalArgumentException if no site computes so many
-     */
-    static int harmonicsOf(Wire.Joined step) {
-        if (step.getHarmonics() != 0 && !ScoreWaves.HARMONICS.contains(step.getHarmonics())) {
-            throw new IllegalArgumentException("no such number of harmonics");
-        }
-        return step.getHarmonics();
+        this.pass = new PassShape(assignment.deal().getJoined(), shape);
     }
 
     @Override
     public List<RowExpr> roots() {
-        return Stream.concat(own.columnSums().roots().stream(), Stream.of(own.label()))
+        return Stream.concat(own.columnSums().roots().stream(), Stream.of(own.label(), own.weight()))
                 .toList();
     }
 
     @Override
     public long bufferBytes() {
-        return SigmoidPipeline.mostBytes(shape.rows()) + assignment.bytesOfCount();
+        return SigmoidPipeline.mostBytes(pass) + assignment.bytesOfCount();
     }
 
     /** A site without the tickets still meets its peer, which would otherwise wait for the call. */
     @Override
     public AdditiveShare run(Meeting meeting, CompletableFuture<Verdict> gate)
             throws IOException, InterruptedException {
-        Optional<Tickets> spent = meeting.here().streams().spend(assignment);
+        Optional<Tickets> spent = meeting.here().streams().spend(assignment, pass);
         Meeting.Peer peer = meeting.meet(shape, spent.map(Tickets::name).orElse(""));
         Tickets tickets = spent.filter(held ->
                         held.name().equals(peer.stream()) && held.columns().serve(own, peer.rules()))
@@ -80,10 +71,10 @@ final class JoinedPass implements Protocol {
                 meeting.here().throttle());
         Rows rows = new Rows(meeting, peer, tickets);
         JointGate.Counting counting = SecretCount.with(meeting.here(), peer, assignment.deal());
-        return harmonics == 0
-                ? joined.release(tickets.columns(), own, Meeting.verdictOf(gate), counting, rows::gradient)
+        return pass.harmonics() == 0
+                ? joined.release(tickets.columns(), own, pass, Meeting.verdictOf(gate), counting, rows::gradient)
                 : joined.releaseWaves(
-                        tickets.columns(), own, harmonics, Meeting.verdictOf(gate), counting, rows::waves);
+                        tickets.columns(), own, pass.harmonics(), Meeting.verdictOf(gate), counting, rows::waves);
     }
 
     /** The part of a try that comes once the gate has certified it. */
@@ -91,7 +82,6 @@ final class JoinedPass implements Protocol {
         private final Meeting meeting;
         private final Meeting.Peer peer;
         private final Tickets tickets;
-        private final int ticket = assignment.deal().getJoined().getTicket();
         private final TicketMasks.Pass masks;
         private final CpuThrottle throttle;
 
@@ -99,31 +89,36 @@ final class JoinedPass implements Protocol {
             this.meeting = meeting;
             this.peer = peer;
             this.tickets = tickets;
-            this.masks = tickets.masks().pass(ticket);
+            this.masks = tickets.masks().pass(pass);
             this.throttle = meeting.here().throttle();
         }
 
         RingMatrix gradient(Supplier<ScoreReader> scores, Reach reach) throws IOException, InterruptedException {
             Optional<DealtSupplies> dealer = callDealer(reach);
-            RingMatrix product;
             try (JoinedColumns.CellReader cells = tickets.columns().readCells(meeting::range)) {
-                GradientEnding ending =
-                        new GradientEnding(masks, cells::next, own.columns().cols(), throttle);
+                GradientEnding ending = new GradientEnding(
+                        pass, masks, cells::next, own.columns().cols(), throttle);
                 run(dealer, scores, reach, ending);
                 if (!cells.checksums().equals(tickets.checksums())) {
                     throw new IOException("the cells are not those that were streamed");
                 }
-                product = ending.product();
+                return finished(RingMatrix.stacked(IntStream.range(0, pass.columns())
+                        .mapToObj(col ->
+                                withTicket(ending.product(col), pass.step().getTicket() + col))
+                        .toList()));
             }
+        }
+
+        private RingMatrix withTicket(RingMatrix product, int ticket) {
             product.add(tickets.own().part(0, tickets.own().rows(), ticket));
             RingMatrix peers = tickets.peers().part(0, tickets.peers().rows(), ticket);
-            return finished(assignment.calls() ? product.above(peers) : peers.above(product));
+            return RingMatrix.stacked(assignment.calls() ? List.of(product, peers) : List.of(peers, product));
         }
 
         RingMatrix waves(Supplier<ScoreReader> scores, Reach reach, long leftOut)
                 throws IOException, InterruptedException {
             Optional<DealtSupplies> dealer = callDealer(reach);
-            WavesEnding ending = new WavesEnding(masks, dealer, harmonics, throttle);
+            WavesEnding ending = new WavesEnding(masks, dealer, pass.harmonics(), throttle);
             run(dealer, scores, reach, ending);
             return finished(ending.share(leftOut));
         }
@@ -133,7 +128,7 @@ final class JoinedPass implements Protocol {
                     ? Optional.of(new DealtSupplies(
                             meeting.callDealer(shape, tickets.name(), reach.size()),
                             meeting,
-                            shape.rows() * (harmonics == 0 ? 1 : 2)))
+                            shape.rows() * (pass.harmonics() == 0 ? 1 : 2)))
                     : Optional.empty();
         }
 
@@ -144,7 +139,8 @@ final class JoinedPass implements Protocol {
                 SigmoidPipeline.Ending ending)
                 throws IOException, InterruptedException {
             try (ScoreReader scored = scores.get()) {
-                new SigmoidPipeline(peer.session(), dealer, masks, reach, throttle, ending).run(shape.rows(), scored);
+                new SigmoidPipeline(pass, tickets.columns(), peer.session(), dealer, masks, reach, throttle, ending)
+                        .run(scored);
             }
         }
 

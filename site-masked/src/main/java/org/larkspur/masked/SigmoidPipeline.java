@@ -3,21 +3,28 @@ package org.larkspur.masked;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
+import org.larkspur.gate.joint.JoinedColumns;
 import org.larkspur.gate.joint.ScoreReader;
 import org.larkspur.kernels.ring.Reach;
+import org.larkspur.kernels.ring.Rescaling;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.SharedSigmoid;
+import org.larkspur.kernels.ring.SharedWeighing;
 import org.larkspur.kernels.ring.SigmoidSupplies;
 import org.larkspur.protocol.masked.CpuThrottle;
+import org.larkspur.protocol.masked.PassShape;
 import org.larkspur.protocol.masked.TicketMasks;
 
 /**
- * The rows' traffic of a {@link JoinedPass}. Each block takes four swaps with the peer: the three of its {@link SharedSigmoid},
- * and that of the {@link Ending}. To keep the link full, a turn's
- * message holds a swap of each of four blocks, and is answered {@link #LAG} turns later.
+ * The rows' traffic of a {@link JoinedPass}. Each block swaps messages with the peer: three for its {@link SharedSigmoid}, two for
+ * each {@link SharedWeighing}, and one for the {@link Ending}. To keep the link full, a turn's message holds a swap of each of as many
+ * blocks, and is answered {@link #LAG} turns later.
  */
 final class SigmoidPipeline {
     /** So many messages are on their way: 1.6 MB each way, which fills 300 Mbps at a round trip of 80 ms. */
@@ -29,19 +36,28 @@ final class SigmoidPipeline {
     /** For each row under way: its share of the blocks in all stages, and of the messages that wait for the log. */
     private static final int BYTES_OF_A_ROW = 750;
 
+    /** The same for each cell of a weighing. */
+    private static final int BYTES_OF_A_WEIGHED_CELL = 350;
+
+    private static final int SWAPS_OF_A_SIGMOID = 3;
+
     /** A table's block, and one block's widest supplies as they come and as they are used. */
     private static final long FIXED_BYTES = 6 << 20;
 
-    /** The columns of a block's message in one swap, and the bytes of each cell. */
-    private record Swap(int cols, int cellBytes) {}
+    /** A block's message in one swap has so many cells for each row, one under another, in each of its columns. */
+    private record Swap(int cellsOfARow, int cols, int cellBytes) {
+        int cells(Block block) {
+            return block.rows * cellsOfARow * cols;
+        }
+    }
 
     /** What is made of the shares of the sigmoids. The blocks come in order. */
     interface Ending {
         /** Those of the message in its swap. */
         int cols();
 
-        /** @param events the labels at the lender, and all false at the partner */
-        Halves split(RingMatrix sigmoids, boolean[] events);
+        /** @param labels each times its weight, in the curves' fixed point. All are 0 at the partner, and for a Hessian */
+        Halves split(RingMatrix curves, long[] labels);
 
         /** @param whole what this site has kept, plus what its peer has sent */
         void add(RingMatrix whole) throws IOException, InterruptedException;
@@ -54,7 +70,14 @@ final class SigmoidPipeline {
         final int rows;
         SharedSigmoid sigmoid;
         SigmoidSupplies supplies;
-        boolean[] events;
+        long[] labels;
+
+        /** This site's, for one column after another. */
+        RingMatrix factors;
+
+        /** Those that have yet to end. */
+        final Deque<SharedWeighing> weighings = new ArrayDeque<>();
+
         RingMatrix kept;
 
         /** The peer's message of the last swap, and then this site's of the next. */
@@ -77,13 +100,22 @@ final class SigmoidPipeline {
     private final Reach reach;
     private final CpuThrottle throttle;
     private final Ending ending;
-    private final List<Swap> swaps;
+    private final PassShape pass;
+    private final JoinedColumns table;
+    private final PassShape.Side side;
+    private final List<PassShape.Side> weighers;
+    private final List<Swap> swaps = new ArrayList<>();
+
+    /** The factors round up as often as their fraction says, or equal ones would all err alike. */
+    private final SplittableRandom dithers = new SplittableRandom(0);
 
     /** The oldest first. */
     private final Deque<Block> blocks = new ArrayDeque<>();
 
     /** @param dealer only the lender has one */
     SigmoidPipeline(
+            PassShape pass,
+            JoinedColumns table,
             PeerSession peer,
             Optional<DealtSupplies> dealer,
             TicketMasks.Pass masks,
@@ -96,23 +128,31 @@ final class SigmoidPipeline {
         this.reach = reach;
         this.throttle = throttle;
         this.ending = ending;
-        this.swaps = List.of(
-                new Swap(1, SharedSigmoid.SCORE_BYTES),
-                new Swap(SharedSigmoid.POINTS, SharedSigmoid.SUM_BYTES),
-                new Swap(1, SharedSigmoid.SUM_BYTES),
-                new Swap(ending.cols(), RingMatrix.CELL_BYTES));
+        this.pass = pass;
+        this.table = table;
+        this.side = PassShape.Side.of(peer.calls());
+        this.weighers = pass.weighers();
+        swaps.add(new Swap(1, 1, SharedSigmoid.SCORE_BYTES));
+        swaps.add(new Swap(1, SharedSigmoid.POINTS, SharedSigmoid.SUM_BYTES));
+        swaps.add(new Swap(1, 1, SharedSigmoid.SUM_BYTES));
+        swaps.addAll(Collections.nCopies(2 * weighers.size(), new Swap(pass.columns(), 1, SharedSigmoid.SUM_BYTES)));
+        swaps.add(new Swap(pass.columns(), ending.cols(), RingMatrix.CELL_BYTES));
     }
 
-    static long mostBytes(long rows) {
-        return FIXED_BYTES + BYTES_OF_A_ROW * Math.min(rows, LAG * TicketMasks.PASS_ROWS);
+    static long mostBytes(PassShape pass) {
+        long row = BYTES_OF_A_ROW
+                + (long) BYTES_OF_A_WEIGHED_CELL
+                        * pass.columns()
+                        * pass.weighers().size();
+        return FIXED_BYTES + row * Math.min(pass.rows(), LAG * pass.blockRows());
     }
 
-    void run(long rows, ScoreReader scores) throws IOException, InterruptedException {
+    void run(ScoreReader scores) throws IOException, InterruptedException {
         // The peer has heard what was posted two lags ago, so no post waits for a peer that is itself waiting to post.
         try (MaskedOutbox outbox = new MaskedOutbox(peer, 2 * LAG)) {
-            for (long turn = 0; turn * TicketMasks.PASS_ROWS < rows || !blocks.isEmpty(); turn++) {
-                if (turn * TicketMasks.PASS_ROWS < rows) {
-                    blocks.add(new Block(turn, TicketMasks.passRows(rows, turn * TicketMasks.PASS_ROWS)));
+            for (long turn = 0; turn * pass.blockRows() < pass.rows() || !blocks.isEmpty(); turn++) {
+                if (turn * pass.blockRows() < pass.rows()) {
+                    blocks.add(new Block(turn, pass.blockRowsFrom(turn * pass.blockRows())));
                 }
                 for (Block block : blocks) {
                     int stage = block.stageAt(turn);
@@ -133,43 +173,86 @@ final class SigmoidPipeline {
     private void hear(Block block, int stage) throws IOException, InterruptedException {
         if (stage > 0) {
             Swap swap = swaps.get(stage - 1);
-            byte[] bytes = new byte[block.rows * swap.cols * swap.cellBytes];
+            byte[] bytes = new byte[swap.cells(block) * swap.cellBytes];
             peer.hear(bytes, bytes.length);
-            block.message = new RingMatrix(block.rows, swap.cols);
+            block.message = new RingMatrix(block.rows * swap.cellsOfARow, swap.cols);
             block.message.read(ByteBuffer.wrap(bytes), swap.cellBytes);
         }
         if (stage == 1) {
-            block.supplies =
-                    dealer.isPresent() ? dealer.get().next(block.rows, reach) : masks.supplies(block.rows, reach);
+            takeSupplies(block);
         }
     }
 
-    private void advance(Block block, int stage, ScoreReader scores) {
-        switch (stage) {
-            case 0 -> begin(block, scores);
-            case 1 -> {
-                block.message = block.sigmoid.maskedValues(block.message, block.supplies, masks.values(block.rows));
-                block.supplies = null;
-            }
-            case 2 -> block.message = block.sigmoid.maskedSums(block.message, masks.sums(block.rows));
-            case 3 -> {
-                Halves halves = ending.split(block.sigmoid.shares(block.message), block.events);
-                block.sigmoid = null;
-                block.kept = halves.kept;
-                block.message = halves.sent;
-            }
-            default -> block.kept.add(block.message);
+    private void takeSupplies(Block block) throws IOException, InterruptedException {
+        int cells = block.rows * pass.columns();
+        if (dealer.isEmpty()) {
+            block.supplies = masks.supplies(block.rows, reach);
+            weighers.forEach(owner -> block.weighings.add(
+                    new SharedWeighing(false, masks.weighing(owner).supplies(cells))));
+            return;
         }
+        byte[] dealt = dealer.get().next(pass, block.rows, reach);
+        block.supplies = SigmoidSupplies.of(dealt, block.rows, reach);
+        ByteBuffer rest = ByteBuffer.wrap(dealt).position(SigmoidSupplies.bytes(block.rows, reach));
+        weighers.forEach(_ -> block.weighings.add(new SharedWeighing(true, Rescaling.read(rest, cells))));
+    }
+
+    private void advance(Block block, int stage, ScoreReader scores) {
+        int weighed = (stage - SWAPS_OF_A_SIGMOID) / 2;
+        if (stage == 0) {
+            begin(block, scores);
+        } else if (stage == 1) {
+            block.message = block.sigmoid.maskedValues(block.message, block.supplies, masks.values(block.rows));
+            block.supplies = null;
+        } else if (stage == 2) {
+            block.message = block.sigmoid.maskedSums(block.message, masks.sums(block.rows));
+        } else if (stage == SWAPS_OF_A_SIGMOID) {
+            RingMatrix curve = block.sigmoid.shares(block.message);
+            block.sigmoid = null;
+            passOn(block, RingMatrix.stacked(Collections.nCopies(pass.columns(), curve)), weighed);
+        } else if (stage == swaps.size()) {
+            block.kept.add(block.message);
+        } else if ((stage - SWAPS_OF_A_SIGMOID) % 2 == 1) {
+            RingMatrix products = masks.weighing(weighers.get(weighed)).products(block.message.rows());
+            block.message = block.weighings.element().maskedProducts(block.message, products);
+        } else {
+            passOn(block, block.weighings.remove().shares(block.message), weighed);
+        }
+    }
+
+    /** To the next weighing, or else to the ending. */
+    private void passOn(Block block, RingMatrix shares, int weighed) {
+        if (weighed == weighers.size()) {
+            Halves halves = ending.split(shares, block.labels);
+            block.factors = null;
+            block.kept = halves.kept;
+            block.message = halves.sent;
+            return;
+        }
+        RingMatrix operands = masks.weighing(weighers.get(weighed)).operands(shares.rows());
+        block.message = weighers.get(weighed) == side
+                ? block.weighings.element().maskedFactors(block.factors, shares, operands)
+                : block.weighings.element().maskedShares(shares, operands);
     }
 
     private void begin(Block block, ScoreReader reader) {
         double[] scores = new double[block.rows];
-        block.events = new boolean[block.rows];
+        int first = pass.firstColumnAt(side);
+        int columns = weighers.contains(side) ? pass.columns() : 0;
+        block.labels = new long[block.rows];
+        block.factors = new RingMatrix(block.rows * columns, 1);
         for (int row = 0; row < block.rows; row++) {
             scores[row] = reader.next();
-            block.events[row] = reader.label() == 1;
+            long factor = 1L << SharedWeighing.BITS;
+            for (int col = 0; col < columns; col++) {
+                double exact = Math.scalb(table.factorAt(reader, first < 0 ? -1 : first + col), SharedWeighing.BITS);
+                factor = (long) Math.floor(exact + dithers.nextDouble());
+                block.factors.set(col * block.rows + row, 0, factor);
+            }
+            boolean hasLabel = reader.label() == 1 && !pass.givesHessian();
+            block.labels[row] = hasLabel ? factor << (SharedSigmoid.BITS - SharedWeighing.BITS) : 0;
         }
-        block.sigmoid = new SharedSigmoid(peer.calls(), reach);
+        block.sigmoid = new SharedSigmoid(peer.calls(), reach, pass.givesHessian());
         block.message = block.sigmoid.maskedScores(scores, masks.scores(block.rows));
     }
 
@@ -180,8 +263,8 @@ final class SigmoidPipeline {
         int bytes = 0;
         for (Block block : due) {
             Swap swap = swaps.get(block.stageAt(turn));
-            cells += (long) block.rows * swap.cols;
-            bytes += block.rows * swap.cols * swap.cellBytes;
+            cells += swap.cells(block);
+            bytes += swap.cells(block) * swap.cellBytes;
         }
         ByteBuffer message = ByteBuffer.allocate(bytes);
         due.forEach(block -> block.message.write(message, swaps.get(block.stageAt(turn)).cellBytes));

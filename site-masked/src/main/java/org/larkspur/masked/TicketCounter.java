@@ -1,17 +1,19 @@
 package org.larkspur.masked;
 
+import org.larkspur.protocol.masked.PassShape;
 import org.larkspur.protocol.masked.TicketMasks;
 
 /** Lets each ticket of a stream be spent once. Two passes with one ticket would put the same masks on different scores. */
 final class TicketCounter {
     private int next;
 
-    /** Spends all before it too. Returns false if it has been spent, or does not exist. */
-    synchronized boolean spend(int ticket) {
-        if (ticket < next || ticket >= TicketMasks.TICKETS) {
+    /** Spends those of a pass, and all before them. Returns false if one has been spent, or does not exist. */
+    synchronized boolean spend(PassShape pass) {
+        int ticket = pass.step().getTicket();
+        if (ticket < next || ticket > TicketMasks.TICKETS - pass.columns()) {
             return false;
         }
-        next = ticket + 1;
+        next = ticket + pass.columns();
         return true;
     }
 }

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.protocol.masked.PassShape;
 
 /** The tickets of each attempt's last stream, for as long as the attempt is open here. Losing some only costs another stream. */
 final class TicketStore {
@@ -30,10 +31,10 @@ final class TicketStore {
     }
 
     /** Empty unless the attempt has tickets for this assignment, and its ticket was unspent until now. */
-    synchronized Optional<Tickets> spend(Assignment pass) {
+    synchronized Optional<Tickets> spend(Assignment pass, PassShape shape) {
         return Optional.ofNullable(tickets.get(pass.stamp().attempt()))
                 .filter(held -> held.scope().equals(Tickets.Scope.of(pass))
-                        && held.counter().spend(pass.deal().getJoined().getTicket()));
+                        && held.counter().spend(shape));
     }
 
     synchronized void dropEnded() {

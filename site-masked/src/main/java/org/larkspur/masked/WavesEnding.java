@@ -2,6 +2,7 @@ package org.larkspur.masked;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.SharedWaves;
 import org.larkspur.protocol.masked.CpuThrottle;
@@ -30,7 +31,9 @@ final class WavesEnding implements SigmoidPipeline.Ending {
     }
 
     @Override
-    public SigmoidPipeline.Halves split(RingMatrix sigmoids, boolean[] events) {
+    public SigmoidPipeline.Halves split(RingMatrix sigmoids, long[] labels) {
+        boolean[] events = new boolean[labels.length];
+        IntStream.range(0, labels.length).forEach(row -> events[row] = labels[row] != 0);
         RingMatrix message = waves.masked(sigmoids, events, masks.openings(events.length));
         return new SigmoidPipeline.Halves(message, message);
     }

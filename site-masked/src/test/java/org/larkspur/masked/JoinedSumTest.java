@@ -2,6 +2,7 @@ package org.larkspur.masked;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
 import java.math.BigInteger;
@@ -94,6 +95,7 @@ class JoinedSumTest {
     private final RowExpr lendersColumns = RowExpr.concat(List.of(LOANS.select(0, 1), RowExpr.ONE));
     private RowExpr partnersColumns = LOANS.select(0, 1);
     private RowExpr label = LOANS.select(2);
+    private RowExpr weight = RowExpr.ONE;
     private int steps;
     private int counts;
 
@@ -146,6 +148,50 @@ class JoinedSumTest {
         cohort = cohort.and(List.of(LOANS.select(3).zip(BinaryOp.LESS, RowExpr.constant(-1))));
         assertThat(stream().refusals()).isEmpty();
         assertIsTheGradient(pass(0, USUAL), USUAL);
+    }
+
+    /** The wider passes have so many blocks that all their stages are under way at once. */
+    @ParameterizedTest
+    @CsvSource({"true, 0, 0", "false, 0, 3", "false, 3, 2", "true, 1, 2", "true, 3, 2"})
+    void aPassMayBeWeightedAndMayGiveColumnsOfTheHessian(boolean weighted, int first, int count) throws IOException {
+        resize(count == 2 && first == 3 ? 70_000 : 9000);
+        cohort = cohort.and(List.of(LOANS.select(0).zip(BinaryOp.GREATER, RowExpr.constant(-1))));
+        weight = weighted ? LOANS.select(0).zip(BinaryOp.ADD, RowExpr.constant(1.5)) : RowExpr.ONE;
+        Wire.Joined.Builder step = Wire.Joined.newBuilder()
+                .setWeighted(weighted)
+                .setFirstColumn(first)
+                .setHessianColumns(count);
+        assertThat(stream().refusals()).isEmpty();
+
+        Try done = ask(
+                step.setTicket(0), lenders(USUAL).fragment(), partners(USUAL).fragment());
+
+        assertThat(done.refusals()).isEmpty();
+        RingMatrix sums = sumOf(done, 5 * Math.max(1, count));
+        List<Wire.Share> shares =
+                List.of(done.lenders.join().message(), done.partners.join().message());
+        for (int cell = 0; cell < sums.rows(); cell++) {
+            int of = cell % 5;
+            int col = cell / 5;
+            double sum = 0;
+            for (int row = 0; row < rows; row++) {
+                double[] cells = cellsOf(row, z);
+                double p = probabilityOf(cells, USUAL);
+                double curve = count == 0 ? p - x.get(row, 2) : p * (1 - p) * cells[first + col];
+                sum += x.get(row, 0) > -1 ? cells[of] * curve * (weighted ? x.get(row, 0) + 1.5 : 1) : 0;
+            }
+            int exponent = shares.get(of / 3).getExponents(of % 3)
+                    - shares.stream()
+                            .mapToInt(share -> share.getFactorExponents(col))
+                            .sum();
+            assertThat(FixedPoint.decode(sums.get(cell, 0), exponent, SharedSigmoid.BITS))
+                    .isCloseTo(sum, withinPercentage(1e-7));
+        }
+        Try again = ask(
+                step.setTicket(Math.max(0, count - 1)),
+                lenders(USUAL).fragment(),
+                partners(USUAL).fragment());
+        assertThat(again.refusals()).as("its last ticket").containsExactly(Refusal.PEER_LOST, Refusal.PEER_LOST);
     }
 
     /** With twelve blocks, the dealer's supplies for the waves come between those for later sigmoids. */
@@ -524,7 +570,7 @@ class JoinedSumTest {
     }
 
     private LogitGradient lenders(double[] all) {
-        return new LogitGradient(cohort, lendersColumns, Matrix.column(Arrays.copyOf(all, 3)), label);
+        return new LogitGradient(cohort, lendersColumns, Matrix.column(Arrays.copyOf(all, 3)), label, weight);
     }
 
     private LogitGradient partners(double[] all) {
@@ -549,18 +595,27 @@ class JoinedSumTest {
             double sum = 0;
             double peak = 0;
             for (int row = 0; row < rows; row++) {
-                double[] cells = {
-                    x.get(row, 0), x.get(row, 1), 1, theirs.get(FIRST_ROW + row, 0), theirs.get(FIRST_ROW + row, 1)
-                };
-                double score = IntStream.range(0, 5)
-                        .mapToDouble(i -> cells[i] * coefficients[i])
-                        .sum();
-                sum += inside.get(row, 0) * cells[col] * (1 / (1 + Math.exp(-score)) - x.get(row, 2));
+                double[] cells = cellsOf(row, theirs);
+                sum += inside.get(row, 0) * cells[col] * (probabilityOf(cells, coefficients) - x.get(row, 2));
                 peak = Math.max(peak, Math.abs(cells[col]));
             }
             // The cover's deviation is at most 2^-33.5 of the peak.
             assertThat(found[col]).isCloseTo(sum, within(0x1p-30 * peak));
         }
+    }
+
+    private double[] cellsOf(int row, Matrix theirs) {
+        return new double[] {
+            x.get(row, 0), x.get(row, 1), 1, theirs.get(FIRST_ROW + row, 0), theirs.get(FIRST_ROW + row, 1)
+        };
+    }
+
+    private static double probabilityOf(double[] cells, double[] coefficients) {
+        return 1
+                / (1
+                        + Math.exp(-IntStream.range(0, 5)
+                                .mapToDouble(i -> cells[i] * coefficients[i])
+                                .sum()));
     }
 
     private static RingMatrix sumOf(Try done, int count) {

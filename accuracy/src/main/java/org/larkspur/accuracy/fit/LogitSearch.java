@@ -17,10 +17,14 @@ import org.larkspur.kernels.dense.Solvers;
 final class LogitSearch {
     static final int MOST_GRADIENTS = 160;
 
-    /** A descent ends at a step of this share of the coefficients, or at one of the next that is no shorter than the last. */
+    /** A descent ends at a step of this share of the coefficients, or under the next when some steps have been no shorter. */
     private static final double ENOUGH = 1e-11;
 
     private static final double NOISE_AT_MOST = 1e-9;
+
+    /** BFGS takes a longer step now and then while it still gains. */
+    private static final int STEPS_WITHOUT_GAIN = 3;
+
     private static final double MOVE = 1e-7;
 
     interface Gradients {
@@ -28,49 +32,54 @@ final class LogitSearch {
         double[] at(double[] coefficients) throws InterruptedException;
     }
 
-    /** Where the two descents ended. */
-    record Ends(double[] first, double[] second, int gradients) {}
-
     private final Gradients source;
     private final double[] ridge;
-    private final double[] start;
     private final Matrix curvature;
-    private final double[] inverse;
     private final int size;
+    private double[] inverse;
     private int gradients;
 
     LogitSearch(Fragment.LogitFit fit, Gradients source) {
         this.source = source;
         this.ridge = fit.ridge().values();
-        this.start = fit.start().values();
         this.curvature = fit.curvature();
-        this.size = start.length;
-        this.inverse = Solvers.inverse(
-                        Cellwise.tabulate(size, size, (i, j) -> curvature.get(i, j) + (i == j ? ridge[i] : 0)))
+        this.size = ridge.length;
+        assume(curvature);
+    }
+
+    /** From now on takes this for the loss's Hessian. */
+    void assume(Matrix hessian) {
+        inverse = Solvers.inverse(Cellwise.tabulate(size, size, (i, j) -> hessian.get(i, j) + (i == j ? ridge[i] : 0)))
                 .values()
                 .clone();
     }
 
-    /** @throws LarkspurException if it does not converge */
-    Ends run() throws InterruptedException {
-        double[] first = descend(start);
+    /** Where a second descent should begin. */
+    double[] near(double[] end) {
         SplittableRandom random = new SplittableRandom(0);
-        double[] moved = first.clone();
-        Arrays.setAll(moved, i -> first[i] + MOVE * norm(first) * random.nextGaussian() / Math.sqrt(size));
-        return new Ends(first, descend(moved), gradients);
+        double[] moved = new double[size];
+        Arrays.setAll(moved, i -> end[i] + MOVE * norm(end) * random.nextGaussian() / Math.sqrt(size));
+        return moved;
     }
 
-    private double[] descend(double[] from) throws InterruptedException {
+    int gradients() {
+        return gradients;
+    }
+
+    /** @throws LarkspurException if it does not converge */
+    double[] descend(double[] from) throws InterruptedException {
         double[] point = from;
         double[] gradient = gradientAt(point);
-        double last = Double.POSITIVE_INFINITY;
+        double shortest = Double.POSITIVE_INFINITY;
+        int withoutGain = 0;
         while (true) {
             double[] step = scaled(times(inverse, gradient), -1);
             double length = norm(step) / Math.max(norm(point), 1);
-            if (length < ENOUGH || (length < NOISE_AT_MOST && length >= last)) {
+            withoutGain = length < shortest ? 0 : withoutGain + 1;
+            if (length < ENOUGH || (length < NOISE_AT_MOST && withoutGain >= STEPS_WITHOUT_GAIN)) {
                 return plus(point, step);
             }
-            last = length;
+            shortest = Math.min(shortest, length);
             step = scaled(step, 1 / Math.max(1, typicalChangeOfAScore(step)));
             point = plus(point, step);
             double[] after = gradientAt(point);

@@ -193,25 +193,35 @@ public sealed interface Fragment {
     /**
      * The coefficients at which the logistic loss plus {@code sum(ridge * w ^ 2) / 2} is least, for a design over two sites'
      * columns. No site is sent it: the coordinator asks for gradients until it has the answer. That has the coefficients, then the
-     * relative distance between the ends of two descents, and then the number of gradients.
+     * relative distance between the ends of two descents, and then the number of passes. With {@code hessian}, the cells of the
+     * loss's Hessian follow, or zeros if a site refuses it.
      *
      * @param start only guides the search, as {@code curvature} does, so neither is part of the lineage
      * @param curvature a guess at the loss's Hessian. The columns should be standardized, so that its diagonal is even
      */
-    record LogitFit(Cohort cohort, RowExpr design, RowExpr label, Matrix ridge, Matrix start, Matrix curvature)
+    record LogitFit(
+            Cohort cohort,
+            RowExpr design,
+            RowExpr label,
+            RowExpr weight,
+            Matrix ridge,
+            Matrix start,
+            Matrix curvature,
+            boolean hessian)
             implements Fragment {
         public LogitGradient gradientAt(Matrix coefficients) {
-            return new LogitGradient(cohort, design, Matrix.column(coefficients.values()), label);
+            return new LogitGradient(cohort, design, Matrix.column(coefficients.values()), label, weight);
         }
 
         @Override
         public List<RowExpr> operands() {
-            return List.of(design, label);
+            return List.of(design, label, weight);
         }
 
         @Override
         public LogitFit with(Cohort cohort, List<RowExpr> operands) {
-            return new LogitFit(cohort, operands.get(0), operands.get(1), ridge, start, curvature);
+            return new LogitFit(
+                    cohort, operands.get(0), operands.get(1), operands.get(2), ridge, start, curvature, hessian);
         }
     }
 
@@ -282,7 +292,8 @@ public sealed interface Fragment {
                         .add(path.points().lineage())
                         .add(path.terms().lineage());
             case Curvature _ -> Lineage.of("curvature");
-            case LogitFit fit -> Lineage.of("logit fit").add(fit.ridge().lineage());
+            case LogitFit fit ->
+                Lineage.of("logit fit").add(fit.ridge().lineage()).add(fit.resultRows());
             case Groups groups -> Lineage.of("groups").add(groups.use().name()).add(groups.levels());
         };
         operands().forEach(operand -> hash.add(operand.lineage()));
@@ -297,7 +308,8 @@ public sealed interface Fragment {
             case KeptGramProduct product -> product.left().cols();
             case LogisticPath path -> path.points().count();
             case Curvature _ -> 1;
-            case LogitFit fit -> fit.design().cols() + 2;
+            case LogitFit fit ->
+                fit.design().cols() * (fit.hessian() ? fit.design().cols() + 1 : 1) + 2;
             case Groups groups -> groups.columns().cols() * (1 + groups.mostPieces());
         };
     }

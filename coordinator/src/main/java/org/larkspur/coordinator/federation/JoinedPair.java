@@ -8,12 +8,14 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.LogitGradient;
+import org.larkspur.algebra.fragment.LogitHessian;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.ScoreWaves;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.masked.Dealer;
 import org.larkspur.coordinator.masked.Pairing;
+import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.SharedSigmoid;
 import org.larkspur.kernels.ring.SharedWaves;
@@ -61,7 +63,7 @@ final class JoinedPair implements AutoCloseable {
         SiteId lender = pairing.caller().site();
         try {
             Optional<PairSteps.Replies> settled =
-                    builds.settle(trips, pairing, author, steps -> tryOnce(steps, sides, sum.harmonics()));
+                    builds.settle(trips, pairing, author, steps -> tryOnce(steps, sides, stepOf(sum)));
             if (settled.isEmpty()) {
                 return Map.entry(lender, Refusal.DEALER_OR_PEER_LOST);
             }
@@ -83,10 +85,10 @@ final class JoinedPair implements AutoCloseable {
         builds.close(trips);
     }
 
-    private PairSteps.Replies tryOnce(PairSteps steps, Function<Pairing.Party, LogitGradient> sides, int harmonics)
+    private PairSteps.Replies tryOnce(PairSteps steps, Function<Pairing.Party, LogitGradient> sides, Wire.Joined step)
             throws InterruptedException {
-        // A pass that orders a secret count spends two.
-        if (nextTicket + 2 > TicketMasks.TICKETS) {
+        // A pass that orders a secret count spends its tickets twice.
+        if (nextTicket + 2 * columnsOf(step) > TicketMasks.TICKETS) {
             PairSteps.Replies streamed = steps.ask(
                     party -> sides.apply(party).streamed(),
                     (party, _) -> dealTo(party, joined().setStream(Wire.Nothing.getDefaultInstance())));
@@ -95,8 +97,8 @@ final class JoinedPair implements AutoCloseable {
             }
             nextTicket = 0;
         }
-        return noted(steps.ask(
-                party -> sides.apply(party).fragment(), (party, stamp) -> spendTicket(party, stamp, harmonics)));
+        return noted(
+                steps.ask(party -> sides.apply(party).fragment(), (party, stamp) -> spendTicket(party, stamp, step)));
     }
 
     private PairSteps.Replies noted(PairSteps.Replies replies) {
@@ -108,12 +110,25 @@ final class JoinedPair implements AutoCloseable {
     }
 
     /** A round trip that is repeated takes the next ticket, since one of the sites may have spent the last. */
-    private Wire.Deal spendTicket(Pairing.Party party, Wire.Stamp stamp, int harmonics) {
+    private Wire.Deal spendTicket(Pairing.Party party, Wire.Stamp stamp, Wire.Joined step) {
         if (!stamp.equals(spentUnder)) {
             spentUnder = stamp;
-            nextTicket++;
+            nextTicket += columnsOf(step);
         }
-        return dealTo(party, joined().setTicket(nextTicket - 1).setHarmonics(harmonics));
+        return dealTo(party, joined().mergeFrom(step).setTicket(nextTicket - columnsOf(step)));
+    }
+
+    private static Wire.Joined stepOf(JoinedSum sum) {
+        return Wire.Joined.newBuilder()
+                .setHarmonics(sum.harmonics())
+                .setWeighted(sum.lenders().isWeighted())
+                .setFirstColumn(sum.hessian().map(LogitHessian::first).orElse(0))
+                .setHessianColumns(sum.hessian().map(LogitHessian::count).orElse(0))
+                .build();
+    }
+
+    private static int columnsOf(Wire.Joined step) {
+        return Math.max(1, step.getHessianColumns());
     }
 
     private Wire.Joined.Builder joined() {
@@ -132,20 +147,22 @@ final class JoinedPair implements AutoCloseable {
         }
         int own = sum.lenders().columns().cols();
         int theirs = sum.partners().columns().cols();
-        RingMatrix total = cellsOf(lenders, own, theirs);
-        total.add(cellsOf(partners, theirs, own));
-        double[] cells = new double[own + theirs];
-        for (int col = 0; col < cells.length; col++) {
-            int exponent = col < own ? lenders.getExponents(col) : partners.getExponents(col - own);
-            cells[col] = FixedPoint.decode(total.get(col, 0), exponent, SharedSigmoid.BITS);
-        }
-        return new Cells(Matrix.column(cells));
+        int rows = own + theirs;
+        int cols = columnsOf(stepOf(sum));
+        RingMatrix total = cellsOf(lenders, rows * cols, own, cols);
+        total.add(cellsOf(partners, rows * cols, theirs, cols));
+        return new Cells(Cellwise.tabulate(rows, cols, (row, col) -> {
+            int exponent = row < own ? lenders.getExponents(row) : partners.getExponents(row - own);
+            return Math.scalb(
+                    FixedPoint.decode(total.get(col * rows + row, 0), exponent, SharedSigmoid.BITS),
+                    lenders.getFactorExponents(col) + partners.getFactorExponents(col));
+        }));
     }
 
     private static Cells openWaves(int harmonics, Wire.Share lenders, Wire.Share partners) {
         int cols = SharedWaves.cellsOfAClass(harmonics);
-        RingMatrix total = cellsOf(lenders, 0, 2 * cols);
-        total.add(cellsOf(partners, 0, 2 * cols));
+        RingMatrix total = cellsOf(lenders, 2 * cols, 0, 0);
+        total.add(cellsOf(partners, 2 * cols, 0, 0));
         double[] cells = new double[2 * cols];
         for (int cell = 0; cell < cells.length; cell++) {
             double sum = FixedPoint.decode(total.get(cell, 0), 0, SharedWaves.SUM_BITS);
@@ -154,9 +171,11 @@ final class JoinedPair implements AutoCloseable {
         return new Cells(new Matrix(2, cols, cells));
     }
 
-    private static RingMatrix cellsOf(Wire.Share share, int ownCols, int peersCols) {
-        RingMatrix cells = new RingMatrix(ownCols + peersCols, 1);
-        if (share.getCells().size() != cells.bytes() || share.getExponentsCount() != ownCols) {
+    private static RingMatrix cellsOf(Wire.Share share, int count, int ownCols, int factors) {
+        RingMatrix cells = new RingMatrix(count, 1);
+        if (share.getCells().size() != cells.bytes()
+                || share.getExponentsCount() != ownCols
+                || share.getFactorExponentsCount() != factors) {
             throw new IllegalArgumentException("a share of the wrong shape");
         }
         cells.read(share.getCells().toByteArray());

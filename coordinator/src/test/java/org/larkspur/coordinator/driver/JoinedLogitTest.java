@@ -47,6 +47,8 @@ class JoinedLogitTest {
                 "V = cbind(Z[, 2], X, Z[, 1]); w = w - t(V) %*% (sigmoid(V %*% w + X[, 1] ^ 2 / 9) - y) / n",
                 "V = (W - colMeans(W)) / colSds(W); w = w - t(V) %*% (sigmoid(V %*% w) - y) / n",
                 "w = w - t(W) %*% ((X[, 1] > -0.5) * (sigmoid(W %*% w) - y)) / n",
+                "w = w - t(W) %*% (X[, 1] ^ 2 * (sigmoid(W %*% w) - y)) / n",
+                "w = w - t(W) %*% ((sigmoid(W %*% w) - y) * (1 + 3 * y)) / n",
                 "k = X[, 1] > 0; V = removeEmpty(target = Z, margin = 'rows', select = k);"
                         + "b = b - t(V) %*% (sigmoid(V %*% b) - removeEmpty(target = y, margin = 'rows', select = k)) / n"
             })
@@ -66,7 +68,7 @@ class JoinedLogitTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            B = t(W) %*% (X[, 1] ^ 2 * (sigmoid(W %*% w) - y))                    | cannot have a weight
+            B = t(W) %*% (Z[, 1] ^ 2 * (sigmoid(W %*% w) - y))                    | cannot have a weight
             B = t(W) %*% ((Z[, 1] > 0) * (sigmoid(W %*% w) - y))                  | a filter of a partner's
             B = t(W) %*% (sigmoid(W %*% w) - (Z[, 1] > 0))                        | a label or a filter of a partner's
             V = cbind(W, U); B = t(V) %*% (sigmoid(V %*% rbind(w, w[1, ])) - y)   | a second partner's columns
@@ -106,6 +108,9 @@ class JoinedLogitTest {
             strings = {
                 "fitLogit(W, y)",
                 "fitLogit(W, y, 30)",
+                "fitLogit(W, y, 1 / 3, errors = TRUE)",
+                "fitLogit(W, y, 0, 2 * (1 + X[, 1] ^ 2) * (0.7 * (1 - y) + 3 * y), TRUE)",
+                "fitLogit(cbind(Z[, 2], 5 + X, 0 * Z[, 1], sin(9 * X[, 1:2]), cos(7 * X[, 1:2]), abs(X[, 1:2]), Z[, 1]), y, 2, k, TRUE)",
                 "fitLogit(cbind(log(Z[, 1] ^ 2 + 1), 1e6 + 1e3 * X, 0 * Z[, 1] + 7, Z[, 2]), y, 0.1)",
                 "fitLogit(removeEmpty(target = W, margin = 'rows', select = k), removeEmpty(target = y, margin = 'rows', select = k))",
                 "fitLogit(removeEmpty(target = Z, margin = 'rows', select = k), removeEmpty(target = y, margin = 'rows', select = k))"
@@ -122,6 +127,15 @@ class JoinedLogitTest {
         consortium.optingIn();
 
         scripts.assertRight("[B, left, gradients] = fitLogit(" + columns + ", y, 1)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"FALSE", "TRUE"})
+    void aLongerStepDoesNotEndTheSearchOnCorrelatedColumns(String errors) throws InterruptedException {
+        consortium.noise = 1e-12;
+
+        scripts.assertRight("V = cbind(Z, X, X ^ 3 + X[, 1] ^ 2, abs(X[, 1:2]))\n"
+                + "[B, left, gradients] = fitLogit(V, y, 2, X[, 1] > -1, " + errors + ")");
     }
 
     @Test

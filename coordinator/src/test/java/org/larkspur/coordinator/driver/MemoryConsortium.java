@@ -313,13 +313,13 @@ final class MemoryConsortium implements Consortium {
     private Answer joinedSum(Fragment gradient, SiteId site) {
         Matrix sums = ((Cells) PlainEvaluator.evaluate(gradient, pooled)).values();
         if (!site.equals(PARTNER)) {
-            return new Cells(Matrix.filled(sums.rows(), 1, 0));
+            return new Cells(Matrix.filled(sums.rows(), sums.cols(), 0));
         }
         Random cover = new Random(++joinedSums);
         return refuses.test(gradient)
                 ? Refusal.UNCERTIFIED_SUM
-                : new Cells(
-                        Cellwise.tabulate(sums.rows(), 1, (row, _) -> sums.get(row, 0) + noise * cover.nextGaussian()));
+                : new Cells(Cellwise.tabulate(
+                        sums.rows(), sums.cols(), (row, col) -> sums.get(row, col) + noise * cover.nextGaussian()));
     }
 
     private MomentTable withholdRareCells(Fragment.Moments moments, MomentTable table, SiteId site) {

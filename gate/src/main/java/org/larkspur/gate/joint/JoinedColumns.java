@@ -24,19 +24,38 @@ public final class JoinedColumns {
     final Rules rules;
     final List<Column> columns;
 
+    /** The least power of two that no row's weight exceeds. */
+    final double unitOfWeights;
+
     /** For the lender's columns and then the partner's: the power of two of the cover's deviation, in the sum's last place. */
     final List<Integer> coverBits;
 
-    JoinedColumns(LogitGradient side, Rules rules, List<Column> columns, List<Integer> coverBits) {
+    JoinedColumns(
+            LogitGradient side, Rules rules, List<Column> columns, double unitOfWeights, List<Integer> coverBits) {
+        this.unitOfWeights = unitOfWeights;
         this.side = side;
         this.rules = rules;
         this.columns = columns;
         this.coverBits = coverBits;
     }
 
-    /** Whether the gradient is over these very columns, label and rows, and their certificate holds under those rules. */
+    /** Whether the gradient is over these very columns, label, weight and rows, and their certificate holds under those rules. */
     public boolean serve(LogitGradient gradient, Rules now) {
         return side.streamed().equals(gradient.streamed()) && rules.equals(now);
+    }
+
+    /**
+     * What this site multiplies a row's curve by, from -1 to 1: the weight times a cell, each in its unit.
+     *
+     * @param col -1 for the weight alone
+     */
+    public double factorAt(ScoreReader row, int col) {
+        return row.weight() / unitOfWeights * (col < 0 ? 1 : row.cell(col) / columns.get(col).unit);
+    }
+
+    /** The power of two of those units. */
+    int exponentOfFactors(int col) {
+        return Math.getExponent(unitOfWeights) + (col < 0 ? 0 : Math.getExponent(columns.get(col).unit));
     }
 
     /** One pass over the cells in fixed point, for one thread. Every pass gets the same cells. */

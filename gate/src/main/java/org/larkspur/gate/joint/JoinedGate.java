@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -29,6 +30,7 @@ import org.larkspur.protocol.PeerWire;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.masked.CpuThrottle;
 import org.larkspur.protocol.masked.MaskedProductShape;
+import org.larkspur.protocol.masked.PassShape;
 import org.larkspur.protocol.masked.SecretCountShape;
 
 /**
@@ -47,7 +49,7 @@ public final class JoinedGate {
 
     /** What is done under masks for each gradient. */
     public interface Passing {
-        /** This site's share of the lender's cells and then the partner's, as one column that is uniform by itself. */
+        /** This site's share of the lender's cells and then the partner's, for each column of the result in turn. It is uniform by itself. */
         RingMatrix pass(Supplier<ScoreReader> scores, Reach reach) throws IOException, InterruptedException;
     }
 
@@ -87,7 +89,7 @@ public final class JoinedGate {
 
     /**
      * Settles rules 3 and 5 for all coefficients, since the curve is never zero. The partner's columns must pass as a masked
-     * product with the lender's cohort would. The label's classes must share enough rows with the partner's values and amounts.
+     * product with the lender's cohort and weight would. The label's classes must share enough rows with the partner's values and amounts.
      *
      * @param verdict on the sums of the side's columns and label, as if a job had asked for it
      * @return a share without cells, or an order for the supplies of a secret count
@@ -97,7 +99,7 @@ public final class JoinedGate {
             LogitGradient side, Verdict verdict, RowParts parts, JointGate.Counting counting, Streaming streaming)
             throws IOException, InterruptedException {
         requireCleared(verdict);
-        require(peer.calls() || side.cohort().filters().isEmpty());
+        require(peer.calls() || (side.cohort().filters().isEmpty() && !side.isWeighted()));
         JointGate joint = new JointGate(
                 new MaskedProductShape(shape.rows(), 2, shape.hostCols()),
                 rules,
@@ -106,7 +108,10 @@ public final class JoinedGate {
                 throttle);
         Survey own = joint.survey(JoinedColumns.operand(side.columnSums(), range));
         Survey shown = peer.calls()
-                ? joint.survey(JoinedColumns.operand(new Fragment.Sums(side.cohort(), RowExpr.ONE), range))
+                ? joint.survey(new MaskedOperand(
+                        range,
+                        new Fragment.Moments(side.cohort(), RowExpr.ONE, RowExpr.ONE, side.weight()),
+                        new double[1]))
                 : own;
         Optional<AdditiveShare> order = joint.certify(shown, counting);
         if (order.isPresent()) {
@@ -114,17 +119,24 @@ public final class JoinedGate {
         }
         List<JoinedColumns.Column> columns =
                 IntStream.range(0, side.columns().cols()).mapToObj(own::joined).toList();
-        streaming.stream(new JoinedColumns(side, rules, columns, agreeCover(columns)));
+        streaming.stream(new JoinedColumns(side, rules, columns, shown.unitOfWeights(), agreeCover(columns)));
         return new AdditiveShare(Wire.Share.getDefaultInstance(), 0, OptionalLong.empty());
     }
 
     /**
+     * The gradient, or some columns of its Hessian. Those leave if the gradient could, since they are the limit of its differences.
+     *
      * @param verdict on the site's own gradient, as if a job had asked for it
      * @return a share, or an order for the supplies of a secret count
      * @throws Declined if a rule is broken, or cannot be shown to hold
      */
     public AdditiveShare release(
-            JoinedColumns table, LogitGradient own, Verdict verdict, JointGate.Counting counting, Passing passing)
+            JoinedColumns table,
+            LogitGradient own,
+            PassShape pass,
+            Verdict verdict,
+            JointGate.Counting counting,
+            Passing passing)
             throws IOException, InterruptedException {
         Supplier<ScoreReader> scores = scoresOf(table, own, verdict);
         Certificate certificate = certify(new ScoreSurvey(table, peer.calls()), scores, counting);
@@ -132,10 +144,15 @@ public final class JoinedGate {
             return certificate.order().get();
         }
         RingMatrix cells = passing.pass(scores, certificate.reach());
-        cells.add(Cover.draw(table.coverBits));
+        cells.add(Cover.draw(Collections.nCopies(pass.columns(), table.coverBits).stream()
+                .flatMap(List::stream)
+                .toList()));
         Wire.Share.Builder share = Wire.Share.newBuilder().setCells(ByteString.copyFrom(cells.toBytes()));
         table.columns.forEach(column -> share.addExponents(column.exponent()));
-        return new AdditiveShare(share.build(), cells.rows() + (long) table.columns.size(), minRows());
+        int first = pass.firstColumnAt(PassShape.Side.of(peer.calls()));
+        IntStream.range(0, pass.columns())
+                .forEach(col -> share.addFactorExponents(table.exponentOfFactors(first < 0 ? -1 : first + col)));
+        return new AdditiveShare(share.build(), cells.rows() + (long) table.columns.size() + pass.columns(), minRows());
     }
 
     /** The same for the {@link ScoreWaves} of the gradient's score. They leave only if the site's own gradient could. */

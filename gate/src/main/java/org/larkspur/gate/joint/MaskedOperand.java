@@ -81,9 +81,9 @@ public record MaskedOperand(Function<List<RowExpr>, RowStream> range, Fragment.M
             }
         }
 
-        /** The same row's value of the first extra, which must have one column. */
-        double firstExtra() {
-            return cursor.values(FIRST_FILTER + side.cohort().filters().size())[at - 1];
+        /** The same row's value of an extra that has one column. */
+        double extra(int index) {
+            return cursor.values(FIRST_FILTER + side.cohort().filters().size() + index)[at - 1];
         }
 
         /** Fills the block with the next rows in fixed point, each column times its scale. It may lack the last column. */

@@ -17,7 +17,7 @@ public final class ScoreReader implements AutoCloseable {
     private double score;
 
     ScoreReader(LogitGradient own, double shift, Function<List<RowExpr>, RowStream> range) {
-        this.rows = JoinedColumns.operand(own.columnSums(), range).read(List.of(own.label()));
+        this.rows = JoinedColumns.operand(own.columnSums(), range).read(List.of(own.label(), own.weight()));
         this.coefficients = own.coefficients().values();
         this.shift = shift;
     }
@@ -34,7 +34,12 @@ public final class ScoreReader implements AutoCloseable {
 
     /** Zero outside the cohort. */
     public double label() {
-        return inCohort() ? rows.firstExtra() : 0;
+        return inCohort() ? rows.extra(0) : 0;
+    }
+
+    /** Zero outside the cohort. */
+    double weight() {
+        return inCohort() ? rows.extra(1) : 0;
     }
 
     /** The same row's again, if it is in the cohort. */

@@ -78,10 +78,12 @@ final class ScoreSurvey implements PassSurvey {
         if (!row.inCohort()) {
             return 0;
         }
-        return lends ? 1 / (1 + Math.exp(row.label() == 1 ? score : -score)) : Math.exp(-Math.abs(score));
+        return lends
+                ? Math.abs(table.factorAt(row, -1)) / (1 + Math.exp(row.label() == 1 ? score : -score))
+                : Math.exp(-Math.abs(score));
     }
 
-    /** Rule 4 for each of this site's columns. No residual exceeds 1. */
+    /** Rule 4 for each of this site's columns. No weighted residual exceeds 1. */
     @Override
     public List<Doubt> doubts(MagnitudeBound peers, long all) {
         List<Doubt> doubts = new ArrayList<>();

@@ -171,7 +171,7 @@ class CurveFloorTest {
         ColumnSurvey column = new ColumnSurvey(RULES);
         Arrays.stream(cells).forEach(column::glance);
         Arrays.stream(cells).forEach(column::measure);
-        JoinedColumns table = new JoinedColumns(own, RULES, List.of(column.joined(RULES, book.rows())), List.of());
+        JoinedColumns table = new JoinedColumns(own, RULES, List.of(column.joined(RULES, book.rows())), 1, List.of());
         ScoreSurvey survey = new ScoreSurvey(table, lends);
         try (ScoreReader reader = new ScoreReader(own, 0, rowsOf(book))) {
             IntStream.range(0, book.rows()).forEach(_ -> survey.measureNext(reader));

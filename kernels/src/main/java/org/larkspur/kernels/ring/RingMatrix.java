@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 
 /** A matrix modulo 2^128, stored column after column with the low and the high words apart. Not for several threads. */
@@ -96,14 +97,17 @@ public final class RingMatrix {
         return part;
     }
 
-    /** This column, and then another. */
-    public RingMatrix above(RingMatrix other) {
-        RingMatrix both = new RingMatrix(rows + other.rows, 1);
-        System.arraycopy(low, 0, both.low, 0, rows);
-        System.arraycopy(high, 0, both.high, 0, rows);
-        System.arraycopy(other.low, 0, both.low, rows, other.rows);
-        System.arraycopy(other.high, 0, both.high, rows, other.rows);
-        return both;
+    /** One column, with the cells of each part in turn, column after column. */
+    public static RingMatrix stacked(List<RingMatrix> parts) {
+        RingMatrix all = new RingMatrix(
+                parts.stream().mapToInt(part -> part.rows * part.cols).sum(), 1);
+        int first = 0;
+        for (RingMatrix part : parts) {
+            System.arraycopy(part.low, 0, all.low, first, part.rows * part.cols);
+            System.arraycopy(part.high, 0, all.high, first, part.rows * part.cols);
+            first += part.rows * part.cols;
+        }
+        return all;
     }
 
     /** Carries a hash of each column's low words on, by which a changed cell shows. It is not cryptographic. */

@@ -42,25 +42,22 @@ public final class SharedSigmoid {
 
     static final int CELL_BITS = BITS - 1;
     static final int WEIGHT_BITS = 42;
-    private static final int VALUE_BITS = 43;
-    static final int DROPPED_BITS = VALUE_BITS + WEIGHT_BITS - BITS;
-    private static final int UPPER_BITS = SUM_BYTES * Byte.SIZE - DROPPED_BITS;
-
-    /** Adding 2 to the sum keeps it above zero, where the mask's top bit tells whether it has wrapped. */
-    private static final int LIFT_BITS = VALUE_BITS + WEIGHT_BITS + 1;
+    private static final int VALUE_BITS = BITS + Rescaling.DROPPED_BITS - WEIGHT_BITS;
 
     private final boolean lends;
     private final Reach reach;
+    private final boolean slopes;
 
     /** This site's last message, which the peer's is added to. Each is worked out in the place of its mask. */
     private RingMatrix sent;
 
     // Each of the supplies is held only until it is used, since many blocks are under way at once.
     private RingMatrix weights;
-    private RingMatrix upper;
-    private RingMatrix top;
+    private Rescaling rescaling;
 
-    public SharedSigmoid(boolean lends, Reach reach) {
+    /** @param slopes whether the result is the sigmoid's slope, p (1 - p) */
+    public SharedSigmoid(boolean lends, Reach reach, boolean slopes) {
+        this.slopes = slopes;
         this.lends = lends;
         this.reach = reach;
     }
@@ -86,8 +83,7 @@ public final class SharedSigmoid {
     /** The second message, from the peer's first. */
     public RingMatrix maskedValues(RingMatrix peersScores, SigmoidSupplies dealt, RingMatrix masks) {
         weights = dealt.weights;
-        upper = dealt.upper;
-        top = dealt.top;
+        rescaling = dealt.rescaling;
         RingMatrix values = masks;
         int rows = values.rows();
         double[] polynomial = new double[SigmoidCells.TERMS];
@@ -96,6 +92,10 @@ public final class SharedSigmoid {
             long opened = sent.low[row] + peersScores.low[row];
             int cell = (int) (opened >>> CELL_BITS) & (reach.cells() - 1);
             long ones = SigmoidCells.select(dealt.strings, row * reach.words(), reach.words(), cell, polynomial);
+            if (slopes) {
+                SigmoidCells.differentiate(polynomial);
+                ones = 0;
+            }
             evaluate(polynomial, placeOf(opened), sums);
             for (int point = 0; point < POINTS; point++) {
                 long value = Math.round(sums[point] * (1L << VALUE_BITS)) + (ones << VALUE_BITS);
@@ -113,40 +113,21 @@ public final class SharedSigmoid {
         sent = masks;
         sent.add(peersValues.rowProducts(weights));
         weights = null;
-        for (int row = 0; lends && row < sent.rows(); row++) {
-            sent.add(row, 0, 1L << (LIFT_BITS - Long.SIZE));
+        if (lends) {
+            Rescaling.lift(sent);
         }
         return sent;
     }
 
-    /**
-     * This site's shares modulo 2^128, from the peer's third message, which it overwrites. The dropped bits round up as often as
-     * their fraction says.
-     */
+    /** This site's shares modulo 2^128, from the peer's third message, which it overwrites. */
     public RingMatrix shares(RingMatrix peersSums) {
         peersSums.add(sent);
-        RingMatrix shares = new RingMatrix(sent.rows(), 1);
-        for (int row = 0; row < shares.rows(); row++) {
-            long opened = upperOf(peersSums, row);
-            shares.set(row, 0, lends ? opened - (1L << (LIFT_BITS - DROPPED_BITS)) : 0);
-            if (opened >>> (UPPER_BITS - 1) == 0) {
-                long low = top.low[row];
-                shares.add(row, low << UPPER_BITS, top.high[row] << UPPER_BITS | low >>> (Long.SIZE - UPPER_BITS));
-            }
-        }
-        shares.subtract(upper);
-        return shares;
+        return rescaling.shares(peersSums, lends);
     }
 
     /** Where in its cell a masked score lies, from 0 to 1. */
     static double placeOf(long masked) {
         return (double) (masked & ((1L << CELL_BITS) - 1)) / (1L << CELL_BITS);
-    }
-
-    /** A cell modulo 2^88, without the dropped bits. */
-    static long upperOf(RingMatrix column, int row) {
-        return (column.high[row] << (Long.SIZE - DROPPED_BITS) | column.low[row] >>> DROPPED_BITS)
-                & ((1L << UPPER_BITS) - 1);
     }
 
     private static void evaluate(double[] polynomial, double place, double[] sums) {

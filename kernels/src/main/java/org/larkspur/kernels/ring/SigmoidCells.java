@@ -45,6 +45,11 @@ final class SigmoidCells {
         return ones;
     }
 
+    /** By the score, of which a cell is half a unit. */
+    static void differentiate(double[] polynomial) {
+        Arrays.setAll(polynomial, term -> term + 1 < TERMS ? 2 * (term + 1) * polynomial[term + 1] : 0);
+    }
+
     private static long wordAt(long[] strings, int from, int words, int bit) {
         long first = strings[from + ((bit >> 6) & (words - 1))];
         long second = strings[from + (((bit >> 6) + 1) & (words - 1))];

@@ -27,6 +27,8 @@ class SharedSigmoidTest {
 
     private final Random random = new Random(5);
 
+    private boolean slopes;
+
     /** All that the lender receives, from the partner and from the dealer, and all that the partner does. */
     private final List<byte[]> received = new ArrayList<>();
 
@@ -78,6 +80,59 @@ class SharedSigmoidTest {
         Arrays.setAll(partners, row -> (row % 2 == 0 ? 1 : -1) * reach.partnersLimit());
 
         assertRight(lenders, partners, run(lenders, partners, reach, _ -> {}));
+    }
+
+    @Test
+    void givesTheSlopeAsWell() {
+        slopes = true;
+        double[] lenders =
+                random.doubles(20_000).map(at -> 200 * Math.pow(at - 0.5, 3)).toArray();
+
+        BigInteger[] sums = run(lenders, new double[lenders.length], new Reach(256), _ -> {});
+
+        for (int row = 0; row < sums.length; row++) {
+            double p = sigmoid(lenders[row]).doubleValue();
+            assertThat(sums[row].doubleValue() * LAST_PLACE).isCloseTo(p * (1 - p), within(3 * MOST_ERROR));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void eitherSiteMayWeighTheSharesByFactorsOfItsOwn(boolean lenderOwns) {
+        int rows = 3000;
+        RingMatrix factors = new RingMatrix(rows, 1);
+        RingMatrix owners = new RingMatrix(rows, 1);
+        RingMatrix others = uniform(rows);
+        long[] values = random.longs(rows, -(1L << 44), 1L << 44).toArray();
+        long[] weights = random.longs(rows, -(1L << 41), 1L << 41).toArray();
+        for (int row = 0; row < rows; row++) {
+            values[row] = row < 9 ? (row % 3 - 1L) << 44 : values[row];
+            weights[row] = row < 9 ? (row / 3 - 1L) << 41 : weights[row];
+            owners.set(row, 0, values[row]);
+            factors.set(row, 0, weights[row]);
+        }
+        owners.subtract(others);
+        SharedWeighing.Masks own = new SharedWeighing.Masks(uniform(rows), uniform(rows));
+        SharedWeighing.Masks theirs = new SharedWeighing.Masks(uniform(rows), uniform(rows));
+        Rescaling drawn = Rescaling.read(ByteBuffer.wrap(bytes(Rescaling.bytes(rows))), rows);
+        ByteBuffer dealt = ByteBuffer.allocate(Rescaling.bytes(rows));
+        SharedWeighing.complete(drawn, own, theirs, dealt);
+        SharedWeighing lender = new SharedWeighing(true, Rescaling.read(dealt.flip(), rows));
+        SharedWeighing partner = new SharedWeighing(false, drawn);
+        SharedWeighing owner = lenderOwns ? lender : partner;
+        SharedWeighing other = lenderOwns ? partner : lender;
+
+        RingMatrix first = carried(owner.maskedFactors(factors, owners, own.operands()), 11);
+        RingMatrix second = carried(other.maskedShares(others, theirs.operands()), 11);
+        RingMatrix third = carried(owner.maskedProducts(second, own.products()), 11);
+        RingMatrix fourth = carried(other.maskedProducts(first, theirs.products()), 11);
+        RingMatrix sums = owner.shares(fourth);
+        sums.add(other.shares(third));
+
+        for (int row = 0; row < rows; row++) {
+            BigInteger exact = BigInteger.valueOf(values[row]).multiply(BigInteger.valueOf(weights[row]));
+            assertThat(sums.get(row, 0).subtract(exact.shiftRight(41))).isIn(BigInteger.ZERO, BigInteger.ONE);
+        }
     }
 
     @Test
@@ -160,8 +215,8 @@ class SharedSigmoidTest {
         SigmoidSupplies drawn = SigmoidSupplies.of(bytes(SigmoidSupplies.bytes(rows, reach)), rows, reach);
         byte[] dealt = SigmoidSupplies.complete(drawn, masks.getFirst(), masks.getLast(), reach);
         received.add(dealt);
-        SharedSigmoid lender = new SharedSigmoid(true, reach);
-        SharedSigmoid partner = new SharedSigmoid(false, reach);
+        SharedSigmoid lender = new SharedSigmoid(true, reach, slopes);
+        SharedSigmoid partner = new SharedSigmoid(false, reach, slopes);
 
         RingMatrix lendersScores =
                 carried(lender.maskedScores(lenders, masks.getFirst().scores()), SharedSigmoid.SCORE_BYTES);
@@ -182,6 +237,12 @@ class SharedSigmoidTest {
         RingMatrix sums = lender.shares(partnersSums);
         sums.add(partner.shares(lendersSums));
         return IntStream.range(0, rows).mapToObj(row -> sums.get(row, 0)).toArray(BigInteger[]::new);
+    }
+
+    private RingMatrix uniform(int rows) {
+        RingMatrix column = new RingMatrix(rows, 1);
+        randomize(column);
+        return column;
     }
 
     private RingMatrix carried(RingMatrix message, int cellBytes) {

@@ -1,6 +1,7 @@
 package org.larkspur.language.builtin;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.ScoreWaves;
@@ -20,7 +21,7 @@ final class JoinedFit {
     private JoinedFit() {}
 
     static void defineIn(Library library) {
-        library.define("joinedLogit", "X, y, ridge, start, curvature", JoinedFit::fit);
+        library.define("joinedLogit", "X, y, ridge, start, curvature, hessian, weight?", JoinedFit::fit);
         library.define("joinedWaves", "a, b, y, harmonics", JoinedFit::waves);
     }
 
@@ -60,31 +61,42 @@ final class JoinedFit {
         Rows x = RowLocations.rows(call, call.value("X"));
         Rows y = RowLocations.rows(call, call.value("y"));
         x.set().requireSame(graph, y.set());
+        Optional<Rows> weights = call.optional("weight").map(value -> RowLocations.rows(call, value));
+        weights.ifPresent(weight -> x.set().requireSame(graph, weight.set()));
+        boolean hessian = call.flag("hessian", false);
         Central ridge = call.central("ridge");
         Central start = call.central("start");
         Central curvature = call.square("curvature");
         int width = x.width();
-        if (y.width() != 1 || ridge.size() != width || start.size() != width || curvature.rows() != width) {
+        if (y.width() != 1
+                || weights.map(Rows::width).orElse(1) != 1
+                || ridge.size() != width
+                || start.size() != width
+                || curvature.rows() != width) {
             throw Errors.script(
-                    "joinedLogit takes one column of labels, and a penalty, a start and a curvature for each column",
+                    "joinedLogit takes one column of labels and of weights, and a penalty, a start and a curvature for each column",
                     "Call fitLogit, which works them out.");
         }
         Lazy<RowExpr> columns = x.columns().expr(graph);
         // The fragment waits for the central values too.
         Lazy<RowExpr> design = graph.describe(columns::get, columns, ridge.cells(), start.cells(), curvature.cells());
         Lazy<RowExpr> label = y.columns().expr(graph);
+        Lazy<RowExpr> weight =
+                weights.map(rows -> rows.columns().expr(graph)).orElseGet(() -> graph.describe(() -> RowExpr.ONE));
         return x.set()
                 .aggregate(
                         graph,
-                        width + 2,
+                        width * (hessian ? width + 1 : 1) + 2,
                         1,
                         cohort -> new Fragment.LogitFit(
                                 cohort,
                                 design.get(),
                                 label.get(),
+                                weight.get(),
                                 graph.broadcast(ridge),
                                 graph.broadcast(start),
-                                graph.broadcast(curvature)),
-                        List.of(design, label));
+                                graph.broadcast(curvature),
+                                hessian),
+                        List.of(design, label, weight));
     }
 }

@@ -69,8 +69,8 @@ public final class CostTally {
             }
             case PlanNode.Combine combine
             when combine.partials() instanceof PlanNode.JoinedPass pass -> {
-                if (pass.fragment() instanceof Fragment.LogitFit) {
-                    joined.addFit(pass.sum());
+                if (pass.fragment() instanceof Fragment.LogitFit fit) {
+                    joined.addFit(pass.sum(), fit.hessian());
                 } else {
                     joined.addGradient(pass.sum());
                 }

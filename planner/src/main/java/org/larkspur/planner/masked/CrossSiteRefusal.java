@@ -25,7 +25,7 @@ public final class CrossSiteRefusal {
             "A logit or a Poisson model on one side's columns can use the other side's label if that only multiplies the score s or the columns, as in log(1 + exp(s)) - y * s, and if weights and filters are on the columns' side.";
 
     private static final String JOINED =
-            "Of a logit on the lenders' and one partner's columns only the gradient runs, t(X) %*% (sigmoid(X %*% w) - y), with the lenders' label and filters and no weight. Its loss and its Hessian do not, so such a model has no standard errors and cannot be validated.";
+            "Of a logit on the lenders' and one partner's columns only the gradient runs, t(X) %*% (weight * (sigmoid(X %*% w) - y)), with the lenders' label, weight and filters. For standard errors call fitLogit, and to validate it joinedWaves.";
     private static final String FOLDS =
             "Folds lie at the sites of the dataset that is named in fold(k, seed, X), like one of its columns.";
 

@@ -12,6 +12,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.LogitGradient;
+import org.larkspur.algebra.fragment.LogitHessian;
 import org.larkspur.algebra.fragment.ScoreWaves;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
@@ -20,25 +21,35 @@ import org.larkspur.planner.rewrite.SiteGroups;
 
 /**
  * A logistic gradient over the lenders' columns and then one partner's, which each lender works out with the partner and a dealer.
- * The label and the filters are the lenders'.
+ * The label, the weight and the filters are the lenders'.
  *
  * @param rows the product of the same two sets of columns, which says whose rows meet which. The lenders are its callers
  * @param harmonics if not 0, it is the {@link ScoreWaves} of the gradient's score that are worked out
+ * @param hessian if present, it is these columns of the whole gradient's derivative
  */
-public record JoinedSum(MaskedProduct rows, LogitGradient lenders, LogitGradient partners, int harmonics) {
-    /** Empty unless the fragment is a {@link LogitGradient} of two sets of columns that lie so, their fit or their waves. It asks for no opt-in. */
+public record JoinedSum(
+        MaskedProduct rows,
+        LogitGradient lenders,
+        LogitGradient partners,
+        int harmonics,
+        Optional<LogitHessian> hessian) {
+    /** Empty unless the fragment is a {@link LogitGradient} of two sets of columns that lie so, their fit, their waves or their Hessian. It asks for no opt-in. */
     public static Optional<JoinedSum> of(Fragment fragment, SiteGroups groups) {
         Optional<ScoreWaves> waves = ScoreWaves.of(fragment);
+        Optional<LogitHessian> hessian = LogitHessian.of(fragment);
         return (fragment instanceof Fragment.LogitFit fit
                         ? Optional.of(fit.gradientAt(fit.start()))
-                        : waves.map(ScoreWaves::gradient).or(() -> LogitGradient.of(fragment)))
+                        : waves.map(ScoreWaves::gradient)
+                                .or(() -> hessian.map(LogitHessian::gradient))
+                                .or(() -> LogitGradient.of(fragment)))
                 .filter(whole -> whole.columns().op() instanceof RowOp.Concat
                         && whole.columns().inputs().size() == 2
                         && !groups.together(RowExpr.datasetsOf(fragment.roots())))
-                .flatMap(whole -> of(whole, waves.map(ScoreWaves::harmonics).orElse(0), groups));
+                .flatMap(whole -> of(whole, waves.map(ScoreWaves::harmonics).orElse(0), hessian, groups));
     }
 
-    private static Optional<JoinedSum> of(LogitGradient whole, int harmonics, SiteGroups groups) {
+    private static Optional<JoinedSum> of(
+            LogitGradient whole, int harmonics, Optional<LogitHessian> hessian, SiteGroups groups) {
         RowExpr own = whole.columns().input(0);
         RowExpr theirs = whole.columns().input(1);
         double[] coefficients = whole.coefficients().values();
@@ -46,7 +57,7 @@ public record JoinedSum(MaskedProduct rows, LogitGradient lenders, LogitGradient
                 .filter(rows -> rows.callerSide().left().equals(own)
                         && rows.hostSide().left().equals(theirs)
                         && rows.hostSide().cohort().filters().isEmpty()
-                        && whole.label().datasets().stream()
+                        && RowExpr.datasetsOf(List.of(whole.label(), whole.weight())).stream()
                                 .allMatch(dataset -> groups.of(dataset).equals(rows.callers())))
                 .map(rows -> new JoinedSum(
                         rows,
@@ -54,13 +65,15 @@ public record JoinedSum(MaskedProduct rows, LogitGradient lenders, LogitGradient
                                 rows.callerSide().cohort(),
                                 own,
                                 Matrix.column(Arrays.copyOf(coefficients, own.cols())),
-                                whole.label()),
+                                whole.label(),
+                                whole.weight()),
                         new LogitGradient(
                                 rows.hostSide().cohort(),
                                 theirs,
                                 Matrix.column(Arrays.copyOfRange(coefficients, own.cols(), coefficients.length)),
                                 RowExpr.constant(0)),
-                        harmonics));
+                        harmonics,
+                        hessian));
     }
 
     /** Those that both the lender and the partner name, in the order in which that lender tries them. */

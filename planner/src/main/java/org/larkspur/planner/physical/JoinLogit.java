@@ -58,13 +58,20 @@ public final class JoinLogit {
                     fit.cohort(),
                     joined.columns(),
                     fit.label(),
+                    fit.weight(),
                     Cellwise.tabulate(width, 1, (i, _) -> fit.ridge().values()[from[i]]),
                     joined.coefficients(),
-                    Cellwise.tabulate(width, width, (i, j) -> fit.curvature().get(from[i], from[j])));
+                    Cellwise.tabulate(width, width, (i, j) -> fit.curvature().get(from[i], from[j])),
+                    fit.hessian());
+            Stream<Integer> hessian =
+                    cells.stream().flatMap(row -> cells.stream().map(col -> width + 2 + row * width + col));
             return new Joined(
                     asked,
                     sum,
-                    Stream.concat(cells.stream(), Stream.of(width, width + 1)).toList(),
+                    Stream.of(cells.stream(), Stream.of(width, width + 1), hessian)
+                            .flatMap(some -> some)
+                            .limit(fit.resultRows())
+                            .toList(),
                     1);
         }
     }
@@ -129,9 +136,7 @@ public final class JoinLogit {
     /** An offset is one more column, with a coefficient of 1. So is whatever else the residuals multiply, with 0. */
     private Finding join(LogisticAggregate found, RowExpr wanted) {
         LogisticModel model = found.model();
-        if (!model.weight().equals(RowExpr.ONE)) {
-            return new Beyond("a weight");
-        } else if (found.mostScore() < LEAST_EXACT_SCORE) {
+        if (found.mostScore() < LEAST_EXACT_SCORE) {
             return new Beyond("a clamp on its score or its probability");
         }
         List<RowExpr> parts = new ArrayList<>(List.of(model.design()));
@@ -152,11 +157,12 @@ public final class JoinLogit {
         }
         RowExpr columns = RowExpr.concat(parts);
         double[] all = Arrays.copyOf(coefficients.toArray(), columns.cols());
-        if (!RowExpr.inputsFirst(Stream.concat(Stream.of(columns, model.label()), model.cohort().filters().stream())
+        if (!RowExpr.inputsFirst(Stream.concat(
+                                Stream.of(columns, model.label(), model.weight()), model.cohort().filters().stream())
                         .toList())
                 .stream()
                 .allMatch(RowExpr::isRepeatable)) {
-            return new Beyond("a column, a label or a filter that is itself a product with coefficients");
+            return new Beyond("a column, a label, a weight or a filter that is itself a product with coefficients");
         }
         return join(
                 found,
@@ -181,7 +187,8 @@ public final class JoinLogit {
                             Matrix.column(order.stream()
                                     .mapToDouble(col -> coefficients[col])
                                     .toArray()),
-                            found.model().label())
+                            found.model().label(),
+                            found.model().weight())
                     .fragment();
             Optional<JoinedSum> sum = JoinedSum.of(fragment, groups);
             if (sum.isPresent()) {
@@ -190,7 +197,7 @@ public final class JoinLogit {
             }
         }
         return new Beyond(
-                "a label or a filter of a partner's, a column that mixes two sites' values, or more than 2,047 columns at a site");
+                "a weight, a label or a filter of a partner's, a column that mixes two sites' values, or more than 2,047 columns at a site");
     }
 
     /** Where some columns begin among those that {@code cbind} has put together, or -1. */

@@ -1,11 +1,16 @@
 package org.larkspur.protocol.masked;
 
+import java.nio.ByteBuffer;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.larkspur.kernels.ring.Reach;
+import org.larkspur.kernels.ring.Rescaling;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.SharedSigmoid;
 import org.larkspur.kernels.ring.SharedWaves;
+import org.larkspur.kernels.ring.SharedWeighing;
 import org.larkspur.kernels.ring.SigmoidMasks;
 import org.larkspur.kernels.ring.SigmoidSupplies;
 
@@ -17,9 +22,6 @@ public record TicketMasks(SharedSeed seed) {
     /** Each costs the stream a multiplication for every cell, at the dealer and at a site. */
     public static final int TICKETS = 64;
 
-    /** The rows of a block of a pass: half a megabyte each way. */
-    public static final int PASS_ROWS = 4096;
-
     /** The rows of a block of supplies for waves: at most half a megabyte. */
     public static final int WAVE_ROWS = 256;
 
@@ -29,16 +31,22 @@ public record TicketMasks(SharedSeed seed) {
         private final Masks values;
         private final Masks sums;
         private final Masks supplies;
-        private final Masks residuals;
+        private final List<Masks> residuals;
+        private final Map<PassShape.Side, Weighing> weighings = new EnumMap<>(PassShape.Side.class);
         private final Masks openings;
         private final Masks waves;
 
-        private Pass(SharedSeed seed, int ticket) {
+        private Pass(SharedSeed seed, int ticket, int count) {
             scores = seed.masks("scores", ticket);
             values = seed.masks("values", ticket);
             sums = seed.masks("sums", ticket);
             supplies = seed.masks("supplies", ticket);
-            residuals = residualMasks(seed, ticket);
+            residuals = IntStream.range(ticket, ticket + count)
+                    .mapToObj(own -> residualMasks(seed, own))
+                    .toList();
+            for (PassShape.Side owner : PassShape.Side.values()) {
+                weighings.put(owner, new Weighing(seed, "weighing by " + owner, ticket));
+            }
             openings = seed.masks("openings", ticket);
             waves = seed.masks("waves", ticket);
         }
@@ -75,11 +83,47 @@ public record TicketMasks(SharedSeed seed) {
             return drawn(waves, rows, SharedWaves.supplies(harmonics));
         }
 
-        /** What the site takes off its shares of the residuals, before its peer multiplies them. */
+        /** For the factors of that site. */
+        public Weighing weighing(PassShape.Side owner) {
+            return weighings.get(owner);
+        }
+
+        /** What the site takes off its shares of the residuals, before its peer multiplies them. One ticket's follow another's. */
         public RingMatrix residuals(int rows) {
-            RingMatrix masks = new RingMatrix(rows, 1);
-            residuals.fillColumn(masks, 0);
-            return masks;
+            RingMatrix masks = new RingMatrix(rows, residuals.size());
+            IntStream.range(0, masks.cols()).forEach(col -> residuals.get(col).fillColumn(masks, col));
+            return RingMatrix.stacked(List.of(masks));
+        }
+    }
+
+    /** One pass's draws for a {@link SharedWeighing}. */
+    public static final class Weighing {
+        private final Masks operands;
+        private final Masks products;
+        private final Masks supplies;
+
+        private Weighing(SharedSeed seed, String name, int ticket) {
+            operands = seed.masks(name + ": operands", ticket);
+            products = seed.masks(name + ": products", ticket);
+            supplies = seed.masks(name + ": supplies", ticket);
+        }
+
+        public RingMatrix operands(int cells) {
+            return drawn(operands, cells, 1);
+        }
+
+        public RingMatrix products(int cells) {
+            return drawn(products, cells, 1);
+        }
+
+        /** The dealer draws the two together. */
+        public SharedWeighing.Masks both(int cells) {
+            return new SharedWeighing.Masks(operands(cells), products(cells));
+        }
+
+        /** Only the partner's are drawn. */
+        public Rescaling supplies(int cells) {
+            return Rescaling.read(ByteBuffer.wrap(supplies.next(Rescaling.bytes(cells))), cells);
         }
     }
 
@@ -105,12 +149,8 @@ public record TicketMasks(SharedSeed seed) {
         return new MaskedProductShape(rows, cols, TICKETS).blockRowsFrom(first);
     }
 
-    public static int passRows(long rows, long first) {
-        return (int) Math.min(PASS_ROWS, rows - first);
-    }
-
-    public Pass pass(int ticket) {
-        return new Pass(seed, ticket);
+    public Pass pass(PassShape shape) {
+        return new Pass(seed, shape.step().getTicket(), shape.columns());
     }
 
     public Ahead ahead() {
