@@ -12,6 +12,7 @@ import org.larkspur.protocol.codec.Identifiers;
 import org.larkspur.protocol.masked.MaskedProductShape;
 import org.larkspur.protocol.masked.PassShape;
 import org.larkspur.protocol.masked.TicketMasks;
+import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.boundary.ScriptPolicy;
 import org.larkspur.site.gateway.MaskedExchange;
@@ -22,7 +23,14 @@ import org.larkspur.site.policy.SitePolicy;
  *
  * @param cols the caller's
  */
-record DealerCall(Purpose purpose, Key key, boolean byLender, int cols, Optional<PassShape> pass, Optional<Reach> reach)
+record DealerCall(
+        Purpose purpose,
+        Key key,
+        boolean byLender,
+        int cols,
+        Optional<PassShape> pass,
+        Optional<Reach> reach,
+        LogHead anchor)
         implements Consent {
     /** Two calls belong to one stream only if they agree on all this, so each site has named the other. */
     record Key(String name, SiteId lender, SiteId partner, MaskedProductShape shape) {
@@ -58,7 +66,8 @@ record DealerCall(Purpose purpose, Key key, boolean byLender, int cols, Optional
                 byLender,
                 (byLender ? shape.callerCols() : shape.hostCols()) - 1,
                 pass ? Optional.of(new PassShape(optIn.getJoined(), shape)) : Optional.empty(),
-                pass ? Optional.of(new Reach(call.getReach())) : Optional.empty());
+                pass ? Optional.of(new Reach(call.getReach())) : Optional.empty(),
+                new LogHead(call.getAnchor().getSeq(), call.getAnchor().getHash()));
     }
 
     /** The heap that grows with the reach or the columns: for supplies that wait to be sent, or for copies of the term. */

@@ -10,10 +10,12 @@ import org.larkspur.algebra.Lru;
 import org.larkspur.gate.Declined;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.PeerWire;
+import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.masked.CpuThrottle;
 import org.larkspur.protocol.masked.PassShape;
 import org.larkspur.protocol.masked.TicketMasks;
+import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.memory.Quota;
@@ -43,6 +45,9 @@ final class DealerService implements AutoCloseable {
     private final Quota buffers;
     private final Lru<DealerCall.Key, Stream> streams = new Lru<>(MOST_STREAMS);
     private volatile boolean closed;
+
+    /** The anchor then stays where it is, so that every audit shows the loss. After a restart, the next stream finds it again. */
+    private volatile boolean rolledBack;
 
     DealerService(MaskedExchange.Site site, CpuThrottle throttle) {
         this.site = site;
@@ -97,12 +102,23 @@ final class DealerService implements AutoCloseable {
             }
             outbox.flush();
         }
+        if (call.pass().isPresent()) {
+            LogHead head = site.log().head();
+            Wire.Anchor.Builder told = Wire.Anchor.newBuilder();
+            caller.tell("log head", (rolledBack ? told : told.setSeq(head.seq()).setHash(head.hash())).build());
+        }
         caller.finish();
     }
 
     /** The caller's masked columns, times the masks that the other site will put on the residuals. */
     private void multiply(DealerCall call, PeerSession caller, MaskedOutbox outbox)
             throws IOException, InterruptedException {
+        if (!rolledBack && !site.log().holds(call.anchor())) {
+            LOG.error(
+                    "The boundary log lacks line {} as the coordinators know it",
+                    call.anchor().seq());
+            rolledBack = true;
+        }
         Stream stream = streamOf(call.key());
         if (!(call.byLender() ? stream.lender : stream.partner).complete(new TicketMasks(caller.agreeSeed()))) {
             throw new IOException("that stream has been made before");

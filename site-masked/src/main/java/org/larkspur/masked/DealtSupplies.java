@@ -1,23 +1,27 @@
 package org.larkspur.masked;
 
 import java.io.IOException;
+import java.util.function.Consumer;
 import org.larkspur.kernels.ring.Reach;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.SharedWaves;
 import org.larkspur.protocol.PeerWire;
+import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.masked.PassShape;
 
 /** The lender's end of what the dealer sends for one pass. */
 final class DealtSupplies {
     private final PeerSession dealer;
     private final Meeting meeting;
+    private final Consumer<Wire.Anchor> logHead;
     private long rowsToCome;
 
     /** @param rows counted once for their sigmoids, and again if they have waves */
-    DealtSupplies(PeerSession dealer, Meeting meeting, long rows) throws IOException {
+    DealtSupplies(PeerSession dealer, Meeting meeting, long rows, Consumer<Wire.Anchor> logHead) throws IOException {
         dealer.hear(PeerWire.Acceptance.getDefaultInstance());
         this.dealer = dealer;
         this.meeting = meeting;
+        this.logHead = logHead;
         this.rowsToCome = rows;
     }
 
@@ -38,6 +42,7 @@ final class DealtSupplies {
         dealer.hear(bytes, length);
         rowsToCome -= rows;
         if (rowsToCome == 0) {
+            logHead.accept(dealer.hear(Wire.Anchor.getDefaultInstance()));
             dealer.finish();
             meeting.dismissDealer();
         }

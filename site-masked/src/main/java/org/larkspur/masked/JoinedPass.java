@@ -17,6 +17,7 @@ import org.larkspur.gate.joint.JointGate;
 import org.larkspur.gate.joint.ScoreReader;
 import org.larkspur.kernels.ring.Reach;
 import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.masked.CpuThrottle;
 import org.larkspur.protocol.masked.MaskedProductShape;
 import org.larkspur.protocol.masked.PassShape;
@@ -71,10 +72,11 @@ final class JoinedPass implements Protocol {
                 meeting.here().throttle());
         Rows rows = new Rows(meeting, peer, tickets);
         JointGate.Counting counting = SecretCount.with(meeting.here(), peer, assignment.deal());
-        return pass.harmonics() == 0
+        AdditiveShare share = pass.harmonics() == 0
                 ? joined.release(tickets.columns(), own, pass, Meeting.verdictOf(gate), counting, rows::gradient)
                 : joined.releaseWaves(
                         tickets.columns(), own, pass.harmonics(), Meeting.verdictOf(gate), counting, rows::waves);
+        return rows.dealersLog.map(share::withDealersLog).orElse(share);
     }
 
     /** The part of a try that comes once the gate has certified it. */
@@ -84,6 +86,7 @@ final class JoinedPass implements Protocol {
         private final Tickets tickets;
         private final TicketMasks.Pass masks;
         private final CpuThrottle throttle;
+        private Optional<Wire.Anchor> dealersLog = Optional.empty();
 
         Rows(Meeting meeting, Meeting.Peer peer, Tickets tickets) {
             this.meeting = meeting;
@@ -128,7 +131,8 @@ final class JoinedPass implements Protocol {
                     ? Optional.of(new DealtSupplies(
                             meeting.callDealer(shape, tickets.name(), reach.size()),
                             meeting,
-                            shape.rows() * (pass.harmonics() == 0 ? 1 : 2)))
+                            shape.rows() * (pass.harmonics() == 0 ? 1 : 2),
+                            head -> dealersLog = Optional.of(head)))
                     : Optional.empty();
         }
 

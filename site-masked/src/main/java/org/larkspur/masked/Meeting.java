@@ -153,7 +153,8 @@ final class Meeting {
                                 .setAnalyst(assignment.purpose().analyst().name())
                                 .setLogged(
                                         Identifiers.encode(assignment.purpose().stamp()))
-                                .setReach(reach)));
+                                .setReach(reach)
+                                .setAnchor(assignment.deal().getDealersAnchor())));
         dealer.hear(PeerWire.OptIn.getDefaultInstance());
         lacksItsDealer = false;
         return dealer;

@@ -150,9 +150,17 @@ final class LeaderHandoff {
                 .findFirst();
     }
 
-    /** Of the sites that are not listed now. Their logs may yet be audited, and they may be listed again. */
+    /** Of the dealers, and of the sites that are not listed now. Their logs may yet be audited, and they may be listed again. */
     Map<SiteId, Anchor> formerAnchors() {
         return formerAnchors;
+    }
+
+    /** A dealer is never listed. The lenders bring the head of its log, once it has found this anchor there. */
+    synchronized void anchorDealer(SiteId dealer, Anchor head) {
+        Map<SiteId, Anchor> anchors = new HashMap<>(formerAnchors);
+        anchors.merge(dealer, head, (known, heard) -> heard.seq() > known.seq() ? heard : known);
+        members.forEach(member -> anchors.remove(member.site()));
+        formerAnchors = Map.copyOf(anchors);
     }
 
     /** Whether the register has an announcement of every site that the consortium had at some time. */

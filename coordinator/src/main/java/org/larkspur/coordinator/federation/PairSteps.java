@@ -167,6 +167,20 @@ final class PairSteps {
         return Optional.empty();
     }
 
+    Wire.Anchor anchorOf(SiteId dealer) {
+        return Optional.ofNullable(hub.formerAnchors().get(dealer))
+                .map(Anchor::encode)
+                .orElse(Wire.Anchor.getDefaultInstance());
+    }
+
+    /** @throws IllegalArgumentException if the lender's reply has no line of a log */
+    void anchor(SiteId dealer, Replies replies) {
+        Wire.Anchor head = replies.shareOf(pairing.caller()).getDealersLog();
+        if (head.getSeq() > 0) {
+            hub.anchorDealer(dealer, Anchor.decode(head));
+        }
+    }
+
     /** Sites that must count in secret first order supplies, and are asked again. */
     Replies ask(Function<Pairing.Party, Fragment> sides, Deals deals) throws InterruptedException {
         Replies replies = ask(sides, deals, Map.of());
