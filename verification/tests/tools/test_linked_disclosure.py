@@ -1,10 +1,7 @@
 """What lawful jobs tell of one person of a linked dataset, and the partner's ordinary months. The tests share one cluster, and run in order."""
 
-import base64
 import json
-import sqlite3
-from contextlib import closing, contextmanager
-from pathlib import Path
+from contextlib import contextmanager
 
 import larkspur
 import numpy as np
@@ -81,14 +78,6 @@ def _is_withheld(client) -> bool:
     except errors.KeyMismatch as refusal:
         return "does not share its borrowers" in refusal.message
     return False
-
-
-def _ledger_has_sharing_of(cluster, lender: str) -> bool:
-    """A leader writes a site's announcement within a quarter of a second of hearing it."""
-    (file,) = Path(cluster.nodes["coordinator-1"]["dir"]).glob("ledger/*/sm/ledger.db")
-    with closing(sqlite3.connect(f"{file.as_uri()}?mode=ro", uri=True)) as ledger:
-        (entry,) = ledger.execute("SELECT json FROM site_values WHERE key LIKE ?", [f"%announcement/{lender}"]).fetchone()
-    return b"credit" in base64.b64decode(list(json.loads(entry).values())[-1])
 
 
 def _refusal(model, label, columns, **options) -> str:
@@ -235,11 +224,9 @@ def test_a_lender_that_withdraws_its_dataset_too_is_in_no_job(cluster, client):
 
 
 def test_a_withdrawal_outlasts_the_lender_and_the_leader(cluster, client):
-    assert _ledger_has_sharing_of(cluster, "north")
     write_policy(cluster.folder / "nodes" / "north" / "policy.json", shares_borrowers_with={})
     eventually(lambda: _is_withheld(client.without("south")), 60, "the withdrawal")
     cluster.kill("north")
-    eventually(lambda: not _ledger_has_sharing_of(cluster, "north"), 10, "the ledger to have the withdrawal")
     cluster.kill("coordinator-1")
     cluster.command("start", "coordinator-1")
     eventually(lambda: "phones" in client.datasets(), 120, "the partner")

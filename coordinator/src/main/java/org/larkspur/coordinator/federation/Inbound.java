@@ -59,6 +59,7 @@ final class Inbound implements Link.Listener {
                 if (member.announced(link, lastAnnounced.get())) {
                     hub.reconnected(member.site());
                 }
+                hub.recordAnnouncements();
             }
             case HEARTBEAT -> member.heard(message.getHeartbeat(), hub.term());
             case REPLY -> {

@@ -11,17 +11,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import org.larkspur.algebra.catalog.Currencies;
-import org.larkspur.algebra.catalog.LinkTerms;
-import org.larkspur.algebra.catalog.MaskedTerms;
-import org.larkspur.algebra.catalog.Withheld;
-import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.ledger.HistoryLoss;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.Messages;
-import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.link.Scheduler;
 import org.slf4j.Logger;
@@ -45,32 +39,11 @@ final class LeaderHandoff {
     static final String ANNOUNCED_SINCE = PREFIX + "announced-since/";
     private static final Duration ROLL_PERIOD = Duration.ofSeconds(4);
 
-    /** An announcement without its place in the log, and without the holdings, which follow from the rest but for their currencies. */
-    private record Recorded(
-            DataVersion version,
-            PublicationState publication,
-            List<Withheld> withheld,
-            Optional<MaskedTerms> masked,
-            boolean needsApprovals,
-            LinkTerms links,
-            List<Currencies> currencies) {
-        static Recorded of(Announcement announcement) {
-            return new Recorded(
-                    announcement.version(),
-                    announcement.publication(),
-                    announcement.withheld(),
-                    announcement.masked(),
-                    announcement.needsApprovals(),
-                    announcement.links(),
-                    Currencies.of(announcement.holdings()));
-        }
-    }
-
     private final SiteRegister register;
     private final Collection<Member> members;
     private final Scheduler scheduler;
     private final AwakeClock clock;
-    private final Map<SiteId, Recorded> recorded = new HashMap<>();
+    private final Map<SiteId, AnnouncedTerms> recorded = new HashMap<>();
     private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
     private long rollIsDue;
     private long tookOverAt;
@@ -113,7 +86,7 @@ final class LeaderHandoff {
                     trusted,
                     entry.filter(Wire.Roll.Entry::hasAnchor).map(known -> Anchor.decode(known.getAnchor())));
             if (trusted) {
-                stored.ifPresent(announcement -> recorded.put(member.site(), Recorded.of(announcement)));
+                stored.ifPresent(announcement -> recorded.put(member.site(), AnnouncedTerms.of(announcement)));
                 entry.ifPresent(
                         known -> member.silence().inherit(Duration.ofMillis(known.getSilenceMillis()), ago, listened));
             }
@@ -179,7 +152,7 @@ final class LeaderHandoff {
         }
         for (Member member : members) {
             member.toRecord().filter(_ -> mayRecord.test(member)).ifPresent(news -> {
-                if (!Recorded.of(news).equals(recorded.put(member.site(), Recorded.of(news)))) {
+                if (!AnnouncedTerms.of(news).equals(recorded.put(member.site(), AnnouncedTerms.of(news)))) {
                     puts.add(record(member, news, lastLoss));
                 }
             });

@@ -73,6 +73,9 @@ final class Member {
     /** What the ledger had when this coordinator last led. */
     private Optional<Announcement> recorded = Optional.empty();
 
+    /** That, unless the ledger may have lost a later one. */
+    private volatile Optional<Announcement> durable = Optional.empty();
+
     /** Whether the site has compared itself with that since this coordinator took over, and has not hung up. */
     private boolean checked;
 
@@ -112,6 +115,19 @@ final class Member {
 
     Optional<Announcement> announcement() {
         return announcement;
+    }
+
+    /** What the catalog shows. A change shows only once the ledger has it, so that no later leader takes it back. */
+    Optional<Announcement> inCatalog() {
+        return durable.or(() -> announcement);
+    }
+
+    /** Whether it has announced a change that the catalog will show once it is written. */
+    synchronized boolean isAheadOfCatalog() {
+        return durable.isPresent()
+                && toRecord()
+                        .filter(news -> !AnnouncedTerms.of(news).equals(AnnouncedTerms.of(durable.get())))
+                        .isPresent();
     }
 
     Optional<Anchor> anchor() {
@@ -232,6 +248,7 @@ final class Member {
     synchronized void recall(Optional<Announcement> stored, boolean trusted, Optional<Anchor> storedAnchor) {
         // A site cannot tell an unnumbered publication that it has long replaced from one that it lacks.
         recorded = stored.filter(known -> trusted || known.publication().number() > 0);
+        durable = stored.filter(_ -> trusted);
         checked = false;
         ownLists = Map.of();
         announcement = stored.filter(known ->
@@ -250,18 +267,19 @@ final class Member {
     }
 
     /** That announcement is durable. The site is told at once, since its publisher waits for that. */
-    synchronized void recorded(Announcement durable) {
+    synchronized void recorded(Announcement written) {
         boolean awaited = recorded.isPresent() && session.isPresent();
-        recorded = Optional.of(durable);
+        recorded = Optional.of(written);
+        durable = recorded;
         if (awaited) {
             beat(LinkKind.MAIN, confirming(Wire.Beat.newBuilder()));
         }
     }
 
     private Wire.Beat.Builder confirming(Wire.Beat.Builder beat) {
-        recorded.map(Announcement::publication).ifPresent(durable -> {
-            beat.setRecordedPublication(durable.number());
-            decision.addTo(beat, durable.proposal());
+        recorded.map(Announcement::publication).ifPresent(publication -> {
+            beat.setRecordedPublication(publication.number());
+            decision.addTo(beat, publication.proposal());
         });
         return beat;
     }

@@ -155,6 +155,8 @@ final class Pinning {
                             SiteReply.CopyLost _ -> throw RoundTripFailures.misbehaved(site);
                 }
             });
+            // The job is about to act on what these sites have announced, and may show it in an error.
+            hub.awaitCatalogOf(sites, trips);
         }
         return pinned;
     }

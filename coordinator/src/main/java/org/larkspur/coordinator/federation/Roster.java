@@ -70,7 +70,7 @@ final class Roster {
 
     List<Announcement> announcements(SiteChoice choice) {
         return among(choice)
-                .flatMap(member -> member.announcement().stream())
+                .flatMap(member -> member.inCatalog().stream())
                 .map(told -> told.among(site -> choice.includes(site) && members.containsKey(site)))
                 .toList();
     }
