@@ -1,14 +1,15 @@
 package org.larkspur.accuracy;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.language.Rounding;
 import org.larkspur.planner.physical.CallSite;
 
 /**
@@ -26,39 +27,38 @@ final class NoisyAggregates {
     /** A cell is noise if a perturbed run moves it by this share. */
     private static final double MOVED = 1.0 / 16;
 
-    /** A line may well have two aggregates of one kind and shape. */
     private static final int FIRST_TURNS = 2;
 
     private static final int MOST_TURNS = 32;
 
-    private static final int DEPTH_COMPARED = 3;
+    private record Origin(CallSite site, long code) {}
 
-    /** All the aggregates of a library function have the line of its call, so their topmost steps tell them apart. */
-    private record Origin(CallSite site, int steps) {}
+    /** Runs are compared by this and not by order, since two aggregates may be one and the same in only some of them. */
+    private record Turn(Origin origin, long turns) {}
 
-    private record Turn(Origin origin, int number) {}
-
-    private final Map<Origin, List<Lineage>> recipes = new HashMap<>();
+    private final Map<Origin, Set<Lineage>> recipes = new HashMap<>();
     private final Map<Turn, Matrix> noted = new HashMap<>();
     private final Map<Turn, BitSet> zeros = new HashMap<>();
+
+    /** A recipe that has been given zeros gets them whenever it is asked for again. */
+    private final Map<Lineage, BitSet> zeroed = new HashMap<>();
+
     private long cells;
 
     /** Notes the run's next aggregate, and returns what the run is to take for it. */
-    Matrix next(int line, Fragment aggregate, Matrix value) {
-        Origin origin = new Origin(CallSite.of(line, aggregate), stepsOf(aggregate.operands(), DEPTH_COMPARED));
+    Matrix next(Rounding.Asking place, Fragment aggregate, Matrix value) {
+        Origin origin = new Origin(CallSite.of(place.line(), aggregate), place.code());
+        Turn turn = new Turn(origin, place.turns());
         Lineage recipe = aggregate.lineage();
-        List<Lineage> earlier = recipes.computeIfAbsent(origin, _ -> new ArrayList<>());
-        if (earlier.size() < MOST_TURNS && !earlier.contains(recipe)) {
-            earlier.add(recipe);
-        }
-        Turn turn = new Turn(origin, earlier.indexOf(recipe));
-        boolean counts = turn.number >= FIRST_TURNS ? isOneRounding(value.values()) : turn.number >= 0;
-        boolean hasRoom =
-                cells < MOST_CELLS || (turn.number < FIRST_TURNS && value.values().length <= CELLS_ALWAYS_NOTED);
+        Set<Lineage> earlier = recipes.computeIfAbsent(origin, _ -> new HashSet<>());
+        boolean isEarly = earlier.size() < FIRST_TURNS;
+        boolean counts =
+                earlier.size() < MOST_TURNS && earlier.add(recipe) && (isEarly || isOneRounding(value.values()));
+        boolean hasRoom = cells < MOST_CELLS || (isEarly && value.values().length <= CELLS_ALWAYS_NOTED);
         if (counts && hasRoom && noted.putIfAbsent(turn, value) == null) {
             cells += value.values().length;
         }
-        BitSet noise = zeros.get(turn);
+        BitSet noise = zeroed.computeIfAbsent(recipe, _ -> zeros.get(turn));
         if (noise == null) {
             return value;
         }
@@ -69,26 +69,18 @@ final class NoisyAggregates {
 
     /** For a run that is yet to start, with zeros where this run's cells differ from the others' by much. */
     NoisyAggregates zeroedWhereMovedBy(List<NoisyAggregates> perturbed) {
-        NoisyAggregates zeroed = new NoisyAggregates();
+        NoisyAggregates next = new NoisyAggregates();
         perturbed.forEach(run -> run.noted.forEach((turn, theirs) -> {
             double[] own = noted.getOrDefault(turn, theirs).values();
             for (int i = 0; i < own.length; i++) {
                 // A table has zeros as a rule, such as the variance of a flag within its own cohort.
                 if ((own[i] != 0 || own.length == 1)
                         && Math.abs(theirs.values()[i] - own[i]) > MOVED * Math.abs(own[i])) {
-                    zeroed.zeros.computeIfAbsent(turn, _ -> new BitSet()).set(i);
+                    next.zeros.computeIfAbsent(turn, _ -> new BitSet()).set(i);
                 }
             }
         }));
-        return zeroed;
-    }
-
-    private static int stepsOf(List<RowExpr> values, int depth) {
-        int hash = values.size();
-        for (int i = 0; depth > 0 && i < values.size(); i++) {
-            hash = 31 * hash + stepsOf(values.get(i).inputs(), depth - 1);
-        }
-        return hash;
+        return next;
     }
 
     private static boolean isOneRounding(double[] values) {

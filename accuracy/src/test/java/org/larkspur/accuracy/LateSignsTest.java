@@ -50,8 +50,14 @@ class LateSignsTest {
         DatasetName loans = new DatasetName("loans");
         RowExpr wide = RowExpr.source(loans, 1100);
         NoisyAggregates run = new NoisyAggregates();
-        run.next(1, new Fragment.Cross(Cohort.allOf(loans), wide, wide), Matrix.filled(1100, 1100, 0.5));
-        run.next(2, new Fragment.Sums(Cohort.allOf(loans), wide.column(0)), Matrix.scalar(lastSum));
+        run.next(
+                new Rounding.Asking(1, 1, 0),
+                new Fragment.Cross(Cohort.allOf(loans), wide, wide),
+                Matrix.filled(1100, 1100, 0.5));
+        run.next(
+                new Rounding.Asking(2, 2, 0),
+                new Fragment.Sums(Cohort.allOf(loans), wide.column(0)),
+                Matrix.scalar(lastSum));
         return run;
     }
 }

@@ -191,7 +191,7 @@ public final class ProvenRanges implements RangeObserver, Rounding {
 
     /** Two turns with the same bits share an answer, but not its error, so each gets a copy. */
     @Override
-    public Matrix aggregate(int line, Fragment aggregate, Matrix answer) {
+    public Matrix aggregate(Asking place, Fragment aggregate, Matrix answer) {
         return new Matrix(answer.rows(), answer.cols(), answer.values().clone());
     }
 }

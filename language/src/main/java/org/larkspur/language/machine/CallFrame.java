@@ -12,7 +12,12 @@ import org.larkspur.language.value.Value;
 
 /** One call in progress. */
 final class CallFrame {
+    private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
     final Routine routine;
+
+    /** The caller's {@link #code}. */
+    private final long call;
 
     /** Null where a variable has no value. */
     final Value[] slots;
@@ -26,11 +31,12 @@ final class CallFrame {
     /** Those, and its own that are running. */
     LoopNest loops;
 
-    CallFrame(Routine routine, LoopNest around) {
-        this(routine, new Value[routine.variables().size()], 0, around, around);
+    CallFrame(Routine routine, long call, LoopNest around) {
+        this(routine, call, new Value[routine.variables().size()], 0, around, around);
     }
 
-    private CallFrame(Routine routine, Value[] slots, int position, LoopNest around, LoopNest loops) {
+    private CallFrame(Routine routine, long call, Value[] slots, int position, LoopNest around, LoopNest loops) {
+        this.call = call;
         this.routine = routine;
         this.slots = slots;
         this.position = position;
@@ -39,7 +45,12 @@ final class CallFrame {
     }
 
     CallFrame copy() {
-        return new CallFrame(routine, slots.clone(), position, around, loops);
+        return new CallFrame(routine, call, slots.clone(), position, around, loops);
+    }
+
+    /** A hash of the position and of the calls that led there. */
+    long code() {
+        return Long.rotateLeft((Long.rotateLeft(call * GOLDEN_RATIO, 29) + position + 1) * GOLDEN_RATIO, 29);
     }
 
     Instruction instruction() {

@@ -62,7 +62,7 @@ final class Machine {
         this.program = program;
         this.args = new Arguments(program.signature(), program.isOfTheLibrary(), program.arguments(), args, graph);
         this.graph = graph;
-        resume(new Coroutine(List.of(new CallFrame(program.main(), LoopNest.NONE)), null, 0, CallPlace.ofScript()));
+        resume(new Coroutine(List.of(new CallFrame(program.main(), 0, LoopNest.NONE)), null, 0, CallPlace.ofScript()));
         this.history = new BranchHistory(program.branches());
         this.loops = new IdentityHashMap<>();
     }
@@ -156,6 +156,11 @@ final class Machine {
                         > Math.max(0, ofValue.sharedWith(frame.loops).depth() - frame.around.depth());
     }
 
+    /** A hash of the next instruction's position and of the calls that led there. */
+    long code() {
+        return frames.getLast().code();
+    }
+
     LoopNest loops() {
         return frames.getLast().loops;
     }
@@ -240,16 +245,16 @@ final class Machine {
             graph.meter().work(setAside.size());
             invokeForEach(invoke, new ArrayList<>(operands));
         } else {
-            frames.add(frameFor(invoke, operands, loops()));
+            frames.add(frameFor(invoke, operands, code(), loops()));
             operands.clear();
         }
     }
 
-    private CallFrame frameFor(Instruction.Invoke invoke, List<Value> operands, LoopNest around) {
+    private CallFrame frameFor(Instruction.Invoke invoke, List<Value> operands, long call, LoopNest around) {
         int[] positions = invoke.positions();
         boolean scalar = positions.length > 0 && operands.getFirst() instanceof Central central && central.isScalar();
         CallFrame callee =
-                new CallFrame(program.functions().get(scalar ? invoke.forScalars() : invoke.routine()), around);
+                new CallFrame(program.functions().get(scalar ? invoke.forScalars() : invoke.routine()), call, around);
         graph.meter().work(callee.slots.length);
         for (int i = 0; i < positions.length; i++) {
             Definition.Parameter declared =
@@ -282,7 +287,7 @@ final class Machine {
         for (Value item : itemsOf(operands.getFirst())) {
             operands.set(0, item);
             calls.add(new Coroutine(frames, running, calls.size(), running.order.ofItem(calls.size())));
-            calls.getLast().frames.add(frameFor(invoke, operands, loops().ofItem(calls.size())));
+            calls.getLast().frames.add(frameFor(invoke, operands, code() + calls.size(), loops().ofItem(calls.size())));
         }
         drop(operands.size());
         running.order.passLapply();

@@ -191,7 +191,7 @@ sealed class Run implements Execution permits RehearsedRun {
                         && (!machine.isInParfor(loop) || graph.backlog().isFull());
                 boolean inLoop = machine.isInLoop();
                 graph.at(machine.line());
-                graph.runs(next, inLoop, machine.loops());
+                graph.runs(next, machine.code(), inLoop, machine.loops());
                 if (graph.ranges().isPresent()) {
                     graph.ranges()
                             .get()

@@ -8,6 +8,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.language.PrintedLine;
 import org.larkspur.language.Rehearsal;
+import org.larkspur.language.Rounding;
 
 /** A node of the operator DAG. Once it is settled it lets go of its inputs, so a long loop leaves no chain behind. */
 public final class Lazy<T> {
@@ -61,6 +62,9 @@ public final class Lazy<T> {
 
     /** An aggregate's question, from when its fragment is known until it is answered. */
     PendingAggregate question;
+
+    /** Only of an aggregate. */
+    Rounding.Asking place;
 
     /** Only in a rehearsal, and only for a central value that a plan lists. */
     Rehearsal.Origin origin;
