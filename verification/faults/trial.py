@@ -107,8 +107,8 @@ class Trial:
 
         def audit(site: str):
             archive = ("--archive", record.archives[site]) if site in record.archives else ()
-            # No coordinator hears from a dealer.
-            anchor = () if site in record.dealers else ("--anchor", file)
+            # A dealer has an anchor once it has dealt.
+            anchor = () if site in record.dealers and site not in anchors else ("--anchor", file)
             return larkspur("audit", record.logs[site], *archive, *anchor, check=False)
 
         with ThreadPoolExecutor(4) as auditors:

@@ -1,6 +1,7 @@
 """Logits on the lenders' and a partner's columns together, with two dealers."""
 
 import json
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 
@@ -10,7 +11,8 @@ import pytest
 from numpy.testing import assert_allclose
 from sklearn.linear_model import LogisticRegression
 
-from ...harness.cluster import eventually, running_cluster
+from ...harness.cluster import ANY_SCRIPT, eventually, running_cluster
+from ...harness.command import larkspur as command
 from ...harness.data import key_of, write_csv, write_split
 from .. import expect, references
 from ..privacy.approvals import admitting_only, approve_all
@@ -23,7 +25,7 @@ X = np.column_stack([RANDOM.normal(size=(ROWS, 2)), RANDOM.random(ROWS) < 0.3])
 Z = np.column_stack([0.6 * X[:, 0] + RANDOM.normal(size=ROWS), RANDOM.random(ROWS) < 0.1])
 W = references.with_ones(np.hstack([X, Z]))
 Y = (RANDOM.random((ROWS, 1)) < references.sigmoid(W @ [[0.5], [-0.4], [0.3], [0.7], [0.8], [-2]])).astype(float)
-SIZES = RANDOM.uniform(0.2, 5, (ROWS, 1))
+SIZE, SIZES = "abs(c2) + 0.2", abs(X[:, 1:2]) + 0.2
 
 READ = 'y = read("defaults"); A = cbind(read("loans"), read("bureau")); n = nrow(A)\n'
 DESCENT = """
@@ -40,9 +42,10 @@ def joined(tmp_path_factory):
     folder = tmp_path_factory.mktemp("logit")
     write_split(folder / "data", "loans", X, LENDERS)
     write_split(folder / "data", "defaults", Y, LENDERS)
-    write_split(folder / "data", "sizes", SIZES, LENDERS)
     write_csv(folder / "data" / "credit" / "bureau.csv", key_of(np.arange(ROWS)), Z)
-    with running_cluster(folder / "run", folder / "data", rtt_ms=1, allow_masked_joins=True, dealers=2) as cluster:
+    policy = folder / "policy.json"
+    policy.write_text(json.dumps(json.loads(ANY_SCRIPT.read_text()) | {"weights": {"loans": [SIZE]}}))
+    with running_cluster(folder / "run", folder / "data", rtt_ms=1, policy=policy, allow_masked_joins=True, dealers=2) as cluster:
         yield cluster
         assert cluster.failed_audits() == {}
 
@@ -144,7 +147,7 @@ def test_the_library_fits_both_sides_columns_in_one_search(joined):
 
 @pytest.mark.parametrize(
     ("class_weight", "sample_weight", "weights"),
-    [("balanced", None, np.where(Y, 1 / Y.mean(), 1 / (1 - Y.mean())) / 2), ({0: 0.7, 1: 2}, "sizes.c1", SIZES * np.where(Y, 2, 0.7))],
+    [("balanced", None, np.where(Y, 1 / Y.mean(), 1 / (1 - Y.mean())) / 2), ({0: 0.7, 1: 2}, SIZE, SIZES * np.where(Y, 2, 0.7))],
     ids=["balanced", "both"],
 )
 def test_the_library_weighs_the_rows_in_one_search(joined, class_weight, sample_weight, weights):
@@ -201,6 +204,35 @@ def test_the_waves_of_a_joined_score_are_the_pooled_ones(joined, parts):
     positions = references.sigmoid(X[:, :1] / 2 + Z[:, :1] - 1) * 7 / 8
     angles = 2 * np.pi * positions * np.arange(1, 17)
     expect.matches(outcome, waves=np.hstack([1 - Y, Y]).T @ np.hstack([np.cos(angles), np.sin(angles), positions]))
+
+
+def test_the_coordinators_anchor_a_dealers_log_and_keep_the_anchor_if_it_is_rolled_back(joined, tmp_path):
+    def anchors():
+        expect.completes(joined.run(READ + DESCENT, {"turns": 1}))
+        with joined.analyst() as api:
+            return api.request("GET", "/v1/anchors").body
+
+    def restart_with(folder):
+        joined.kill("dealer-2")
+        eventually(lambda: not joined.is_ready("dealer-2"), 30, "the dealer to stop")
+        shutil.rmtree(home)
+        shutil.copytree(folder, home)
+        eventually(lambda: joined.command("start", "dealer-2", check=False).returncode == 0, 60, "the dealer to start")
+
+    def audit():
+        return command("audit", joined.nodes["dealer-2"]["boundary_log"], "--anchor", tmp_path / "anchors.json", check=False)
+
+    home = node_folder(joined, "dealer-2")
+    shutil.copytree(home, tmp_path / "earlier")
+    known = anchors()
+    (tmp_path / "anchors.json").write_text(json.dumps(known))
+    assert all(line["seq"] <= known["dealer-2"]["seq"] for line in joined.boundary_log("dealer-2") if line["kind"] == "masked")
+    assert audit().returncode == 0
+
+    restart_with(tmp_path / "earlier")
+
+    assert anchors()["dealer-2"] == anchors()["dealer-2"] == known["dealer-2"]
+    assert joined.boundary_log("dealer-2")[-1]["seq"] > known["dealer-2"]["seq"] and audit().returncode != 0
 
 
 def test_an_approved_script_runs_and_no_other(joined, tmp_path):

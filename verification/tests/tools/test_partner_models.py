@@ -76,13 +76,13 @@ def test_weights_of_evidence_of_the_bureaus_columns(joined, frame, column):
     assert len(bins) > 2 and min(np.sum(rows & side & second) for rows in bins for side in (bad, ~bad)) >= 50
 
 
-def test_a_linear_model_may_mix_both_sides_columns_and_a_weighted_logit_may_not(joined, frame):
+def test_a_linear_model_may_mix_both_sides_columns_and_a_lasso_logit_may_not(joined, frame):
     columns = ["Amount", "bureau.Income"]
     model = Ridge(0, client=joined).fit("loans", "Price", columns)
     fit = reference(frame.Price, model.preprocess(frame), FAMILY.Gaussian())
     assert_allclose(model.summary().coefficient, fit.params, rtol=1e-9)
     with pytest.raises(errors.CrossSiteRows):
-        LogisticRegression(class_weight="balanced", client=joined).fit("loans", BAD, columns)
+        LogisticRegression(penalty="l1", client=joined).fit("loans", BAD, columns)
 
 
 def test_expressions_of_both_sides_are_filled_when_a_model_is_validated(joined, frame):

@@ -14,13 +14,17 @@ import picocli.CommandLine.Parameters;
         name = "bench",
         description = "Runs a burst of 200 scripts on a fresh cluster, checks every answer, and prints the figures.")
 final class BenchCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "ARGUMENT", description = "Passed on to the benchmark.")
+    @Parameters(
+            paramLabel = "ARGUMENT",
+            description = "Passed on to the benchmark. If the first is logit, it times joined logits instead.")
     private List<String> arguments = new ArrayList<>();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        List<String> command = new ArrayList<>(List.of(Python.withSciPy(), "-m", "verification.benchmarks.burst"));
-        command.addAll(arguments);
+        boolean fitsLogits = arguments.indexOf("logit") == 0;
+        List<String> command = new ArrayList<>(
+                List.of(Python.withSciPy(), "-m", "verification.benchmarks." + (fitsLogits ? "logit" : "burst")));
+        command.addAll(arguments.subList(fitsLogits ? 1 : 0, arguments.size()));
         ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
         builder.environment()
                 .merge(

@@ -91,14 +91,20 @@ final class JoinedPair implements AutoCloseable {
         if (nextTicket + 2 * columnsOf(step) > TicketMasks.TICKETS) {
             PairSteps.Replies streamed = steps.ask(
                     party -> sides.apply(party).streamed(),
-                    (party, _) -> dealTo(party, joined().setStream(Wire.Nothing.getDefaultInstance())));
+                    (party, _) -> dealTo(party, joined().setStream(Wire.Nothing.getDefaultInstance())).toBuilder()
+                            .setDealersAnchor(steps.anchorOf(dealer()))
+                            .build());
             if (!streamed.areShares()) {
                 return noted(streamed);
             }
             nextTicket = 0;
         }
-        return noted(
-                steps.ask(party -> sides.apply(party).fragment(), (party, stamp) -> spendTicket(party, stamp, step)));
+        PairSteps.Replies passed =
+                steps.ask(party -> sides.apply(party).fragment(), (party, stamp) -> spendTicket(party, stamp, step));
+        if (passed.areShares()) {
+            steps.anchor(dealer(), passed);
+        }
+        return noted(passed);
     }
 
     private PairSteps.Replies noted(PairSteps.Replies replies) {
@@ -132,8 +138,11 @@ final class JoinedPair implements AutoCloseable {
     }
 
     private Wire.Joined.Builder joined() {
-        return Wire.Joined.newBuilder()
-                .setDealer(dealers.get(brokenTries % dealers.size()).name());
+        return Wire.Joined.newBuilder().setDealer(dealer().name());
+    }
+
+    private SiteId dealer() {
+        return dealers.get(brokenTries % dealers.size());
     }
 
     private Wire.Deal dealTo(Pairing.Party party, Wire.Joined.Builder step) {
