@@ -3,6 +3,7 @@
     python3 examples/credit/lenders.py credit_data --rows 200000 --out lenders
 
 The rows are drawn with replacement, and are otherwise as their R package ships them: text, missing cells and all.
+With --bureau, a credit bureau holds those columns instead, under the same keys.
 """
 
 import argparse
@@ -44,6 +45,11 @@ if __name__ == "__main__":
     parser.add_argument("datasets", nargs="+", choices=PACKAGES)
     parser.add_argument("--rows", type=int, default=200_000)
     parser.add_argument("--out", type=Path, required=True)
+    parser.add_argument("--bureau", nargs="+", default=[], metavar="COLUMN")
     options = parser.parse_args()
     for dataset in options.datasets:
-        deal(resampled(dataset, options.rows), dataset, options.out)
+        rows = resampled(dataset, options.rows)
+        deal(rows.drop(columns=options.bureau), dataset, options.out)
+        if options.bureau:
+            (options.out / "partner-1").mkdir(exist_ok=True)
+            rows[options.bureau].to_csv(options.out / "partner-1" / "bureau.csv", index_label="key")

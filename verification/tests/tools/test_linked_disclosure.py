@@ -208,10 +208,17 @@ def test_a_joined_scorecard_is_cross_validated(client):
     fold = checked.estimators[1]
     alone = model.fit("loans", "bad", ["margin", "bureau.s0"], where="fold(3, 0) != 2")
     assert_allclose(fold.coef_, alone.coef_, rtol=1e-9)
+    assert np.isfinite(alone.summary().std_error).all()
     assert checked.folds.auc[2] == pytest.approx(alone.validate("loans", "bad", where="fold(3, 0) == 2").auc, abs=0.005)
     assert checked.pooled.rows == checked.folds.rows.sum() == len(JOINED)
     exact = roc_auc_score(JOINED.bad, fold.predict_proba(JOINED.assign(**{"bureau.s0": JOINED.s0}))[:, 1])
     assert checked.pooled.auc == pytest.approx(exact, abs=0.015)
+
+
+def test_a_flag_of_misses_withholds_the_standard_errors_whose_hessian_would_have_its_one_hit(client):
+    model = larkspur.LogisticRegression(client=client).fit("loans", "bad", ["thin", "bureau.s0"])
+
+    assert np.isfinite(model.coef_).all() and model.summary().std_error.isna().all()
 
 
 @known_issue("J4: a range's changed values need new rows", symptom="has only 0 new rows")

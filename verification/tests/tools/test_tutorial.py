@@ -17,6 +17,7 @@ from .credit import EXAMPLE
 from .ranking import assert_ranks
 
 TUTORIAL = ROOT / "docs" / "tutorial.md"
+JOBS_WITH_THE_BUREAU = 3
 
 
 @pytest.fixture
@@ -49,8 +50,8 @@ def follow(text, checker, jobs_before=0):
     runner.run(session, clear_globs=False)
     assert runner.tries > 0 and runner.failures == 0
     model, jobs = session.globs["model"], len(session.globs["consortium"].jobs())
-    assert jobs - jobs_before < 25
-    files = [*Path("lenders").glob("*/*.csv"), *Path("month").glob("*.csv")]
+    assert jobs - jobs_before < 25 + JOBS_WITH_THE_BUREAU
+    files = [*Path("lenders").glob("lender-*/*.csv"), *Path("month").glob("*.csv")]
     rows = pd.concat(map(pd.read_csv, files), ignore_index=True)
     fit = sm.Logit(rows.Status == "bad", model.preprocess(rows).assign(one=1)).fit(tol=1e-13, disp=False)
     assert_allclose(model.summary()[["coefficient", "std_error"]].T, [fit.params, fit.bse], rtol=1e-9)
@@ -66,7 +67,7 @@ def test_the_tutorial(checkout):
 
     Path("month").mkdir()
     month = EXAMPLE["resampled"]("credit_data", 2000, seed=2).rename(lambda key: key + 1_000_000)
-    month.to_csv("month/credit_data.csv", index_label="key")
+    month.drop(columns=["Assets", "Debt"]).to_csv("month/credit_data.csv", index_label="key")
     shell("bin/larkspur cluster publish --append --dir run lender-14 month")
     follow(text, OtherFigures(), jobs)
 
