@@ -19,19 +19,24 @@ from .influence import LenderInfluence, leave_one_lender_out
 from .job import Job, Result
 from .linear import GLM, LogisticRegression, Ridge
 from .model_selection import CrossValidation, cross_validate
+from .monitoring import plot_monitoring
 from .pca import PCA
 from .plan import Plan
+from .review import Comparison, compare
 from .scorecard import Scorecard
 from .search import GridSearchCV, SequentialFeatureSelector
 from .stability import Stability
 from .status import Status
 from .validation import RegressionValidation, Validation
 
+__version__ = "0.4.0"
+
 __all__ = [
     "GLM",
     "PCA",
     "Client",
     "Column",
+    "Comparison",
     "CrossValidation",
     "Dataset",
     "GridSearchCV",
@@ -50,10 +55,12 @@ __all__ = [
     "Status",
     "Validation",
     "WeightOfEvidence",
+    "compare",
     "connect",
     "cross_validate",
     "errors",
     "leave_one_lender_out",
     "load",
     "login",
+    "plot_monitoring",
 ]

@@ -9,11 +9,10 @@ from typing import Any, NamedTuple, Self
 
 import numpy as np
 
-from . import _arguments, _dml, errors, stability, validation
+from . import _arguments, _dml, errors, monitoring, review, stability, validation
 from ._bins import Bins, bin_arguments
 from ._encoders import Encoder, Numeric
 from ._estimator import Estimator, Prepared
-from ._expressions import Term
 from ._faults import UNSTABLE
 from ._labels import Matrix, table
 from ._library import Call, unpacked
@@ -28,9 +27,6 @@ from .scorecard import Scorecard
 
 UNDETERMINED = "the columns do not determine the coefficients"
 """With which glm.dml stops."""
-
-PREDICTION = Variable("prediction", Term("constant", (0.0,)))
-"""Stands for a number, where bins are labelled."""
 
 
 class Fit(NamedTuple):
@@ -50,6 +46,10 @@ class LinearModel(Estimator):
     max_iter: int = 100
 
     stderr_is_approximate_ = False
+
+    share = review.share
+    cutoffs = review.cutoffs
+    monitor = monitoring.monitor
 
     @restarting
     def fit(
@@ -71,7 +71,7 @@ class LinearModel(Estimator):
         _arguments.whole_number("max_iter", self.max_iter, 1)
         args = {"max_iter": self.max_iter, **self._arguments()}
         selection = call.selection
-        variables = selection.variables(columns, but=[y, sample_weight, offset])
+        variables = selection.variables(columns, but=[y, sample_weight, offset], features=True)
         self._check_preparation(variables, self._has_classes)
         if y in [variable.name for variable in variables]:
             raise ValueError(f"'{y}' is the label, so it cannot also be among the columns")
@@ -218,7 +218,7 @@ class LinearModel(Estimator):
         if actual_rows is not None:
             for name, encoders in (("actual_columns", self._encoders), ("actual_offset", self._offsets)):
                 args[name] = ", ".join(actual_rows.counterpart(e.variable.term, call.selection) for e in encoders) or None
-        return stability.compare(self._run_on_scores(call, "psi", args), PREDICTION, bins)
+        return stability.compare(self._run_on_scores(call, "psi", args), stability.PREDICTION, bins)
 
     @restarting
     def evaluate(
@@ -360,7 +360,7 @@ class LinearModel(Estimator):
         variables, coefficients = [encoder.variable for encoder in self._encoders], np.append(self.coef_, self.intercept_)
         offset = call.column("offset", self._offsets[0].variable if self._offsets else None)
         args = {"offset": offset, "complete": self.impute is None, "across_sites": self.across_sites_, **args}
-        stored = getattr(self, "in_job_", None)
+        stored, unusable = getattr(self, "in_job_", None), ""
         if stored and stored["coefficients"] == coefficients.tolist() and "actual_columns" not in args:
             call.columns(variables, stored["positions"])
             named = {"columns": stored["columns"], "model": f"job:{self.provenance_['job']}", "member": stored["member"]}
@@ -369,8 +369,13 @@ class LinearModel(Estimator):
             except errors.ScriptError as error:
                 if error.job_id is not None:
                     raise
+                unusable = f" The job that fitted it cannot serve: {error.message}. {error.hint}"
         typed = {"columns": call.columns(variables), "model": typed_in(self._encoders, coefficients, self._link)}
-        return call.run(procedure, {**typed, **args}, tolerance)
+        try:
+            return call.run(procedure, {**typed, **args}, tolerance)
+        except errors.PolicyDenied as denial:
+            denial.hint = f"{denial.hint}{unusable}"
+            raise
 
     def _require_classes(self, method: str) -> None:
         if not self._has_classes:

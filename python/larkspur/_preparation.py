@@ -68,6 +68,8 @@ class Preparation:
             raise ValueError('monotonic=True needs encoding="woe"')
 
     def _encoding(self, variable: Variable) -> str:
+        if variable.piece[1] > 1:
+            return "auto"
         return self.encoding.get(variable.name, "auto") if isinstance(self.encoding, Mapping) else self.encoding
 
     def _bins(self, variable: Variable) -> Bins:
@@ -76,7 +78,9 @@ class Preparation:
     def _preparation(self, variables: Sequence[Variable]) -> dict[str, Any]:
         """As the arguments of prepare.dml."""
         edges = [(edge, column) for column, one in enumerate(variables, 1) for edge in edges_of(self._bins(one))]
+        piece, pieces = zip(*(one.piece for one in variables), strict=True)
         return {
+            **({"piece": _dml.numbers(piece), "pieces": _dml.numbers(pieces)} if max(pieces) > 1 else {}),
             "encodings": _dml.numbers(ENCODINGS.index(self._encoding(one)) for one in variables),
             "bins": _dml.numbers(most_of(self._bins(one)) for one in variables),
             "edges": _dml.numbers(edge for edge, _ in edges) or None,

@@ -1,5 +1,6 @@
 """Turns names of datasets and columns, and a cohort filter, into arguments of the library, or into DML that reads them."""
 
+import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
@@ -10,6 +11,11 @@ from ._spelling import OTHER
 from .catalog import Column, Dataset, Holding, suggestion
 
 Columns = str | Sequence[str] | None
+
+SPLINE = re.compile(r"\s*spline\((?P<column>.+),\s*(?:df\s*=\s*)?(?P<pieces>\d+)\s*\)(?:\[(?P<piece>\d+)\])?\s*")
+"""As in `spline(age, 4)`, which stands for its pieces from `spline(age, 4)[1]` to `spline(age, 4)[4]`."""
+
+MOST_PIECES = 20
 
 
 @dataclass(frozen=True)
@@ -22,6 +28,18 @@ class Variable:
     @property
     def kind(self) -> str:
         return self.term.kind
+
+    @property
+    def piece(self) -> tuple[int, int]:
+        """Which of a spline's pieces it is, and of how many. Any other variable is the first of one."""
+        found = SPLINE.fullmatch(self.name)
+        return (int(found["piece"]), int(found["pieces"])) if found and found["piece"] else (1, 1)
+
+    @property
+    def column_name(self) -> str:
+        """For a piece of a spline, that of its column."""
+        found = SPLINE.fullmatch(self.name)
+        return found["column"].strip() if found and found["piece"] else self.name
 
     @property
     def expression(self) -> str:
@@ -104,8 +122,8 @@ class Selection:
             return Variable(name, Term("column", (self._column(name),)))
         return Variable(name, finite(parse(name, self._column)))
 
-    def variables(self, columns: Columns, but: Sequence[str | None] = ()) -> list[Variable]:
-        """By default, every column of the main dataset but those behind `but`, such as the label."""
+    def variables(self, columns: Columns, but: Sequence[str | None] = (), features: bool = False) -> list[Variable]:
+        """By default, every column of the main dataset but those behind `but`, such as the label. `features` may be splines."""
         if columns is None:
             used = [column for name in but if name is not None for column in self.variable(name).term.columns()]
             taken = {self._find(column.name) for column in used}
@@ -113,7 +131,7 @@ class Selection:
         names = [columns] if isinstance(columns, str) else list(columns)
         if not names:
             raise ValueError("choose at least one column")
-        variables = [self.variable(name) for name in names]
+        variables = [one for name in names for one in (self._pieces(name) if features else None) or [self.variable(name)]]
         if repeated := next((name for name in names if names.count(name) > 1), None):
             raise ValueError(f"the column '{repeated}' is chosen twice")
         return variables
@@ -175,6 +193,17 @@ class Selection:
     def script(self) -> str:
         """Defines every name that has been given out."""
         return "".join(f"{name} = {dml}\n" for dml, name in self._names.items())
+
+    def _pieces(self, name: str) -> list[Variable]:
+        """Empty unless the name is that of a spline, or of one of its pieces."""
+        found = SPLINE.fullmatch(name) if isinstance(name, str) and name not in self.dataset.columns else None
+        if not found:
+            return []
+        column, pieces = self.variable(found["column"].strip()), int(found["pieces"])
+        if column.levels or not 2 <= pieces <= MOST_PIECES or not 1 <= int(found["piece"] or 1) <= pieces:
+            raise ValueError(f"'{name}' must have a number or a date, and from 2 to {MOST_PIECES} pieces, as in 'spline(age, 4)'")
+        names = [name] if found["piece"] else [f"{name}[{piece}]" for piece in range(1, pieces + 1)]
+        return [Variable(one, column.term) for one in names]
 
     def _sites(self, term: Term) -> frozenset[str]:
         datasets = [self._catalog[self._find(column.name)[0]] for column in term.columns()]

@@ -2,8 +2,8 @@
 
 import difflib
 import re
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import Any
 
 
@@ -17,6 +17,8 @@ class Holding:
     version: str | None
     least_lenders: int = 1
     """With how many, itself included, the site wants its rows pooled in a job that leaves some lender out."""
+    segments: Mapping[str, Sequence[float]] = field(default_factory=dict, hash=False, repr=False)
+    """By column, the cut points that the site declares. A date is in days since 1970, and text has none."""
 
 
 @dataclass(frozen=True)
@@ -44,7 +46,7 @@ class Dataset:
     @staticmethod
     def from_reply(reply: dict[str, Any]) -> "Dataset":
         holdings = [
-            Holding(held["site"], held["first_row"], held["rows"], held.get("version"), held["least_lenders"])
+            Holding(held["site"], held["first_row"], held["rows"], held.get("version"), held["least_lenders"], held.get("segments", {}))
             for held in reply["federation_map"]
         ]
         schema = {name: Column(name) for name in reply["columns"]}

@@ -49,7 +49,7 @@ def leave_one_lender_out(
     snapshot = Snapshot(unfitted(model).client or connect())
     client = snapshot.client
     selection = snapshot.select(X, where)
-    holders = [selection.sites(variable) for variable in [selection.variable(y), *selection.variables(columns, but=[y])]]
+    holders = [selection.sites(variable) for variable in [selection.variable(y), *selection.variables(columns, but=[y], features=True)]]
     lenders = sorted(sorted(holders, key=len)[-1])
     if len(lenders) < 2 or selection.holdings != selection.dataset.federation_map:
         raise ValueError("these rows lie at one site, so none can be left out")

@@ -81,6 +81,10 @@ class Job:
         reply = self._coordinators.call("POST", f"{self._path}/repeat?request_id={uuid.uuid4()}")
         return Job(self._coordinators, reply["id"])
 
+    def share(self, analyst: str) -> None:
+        """Lets another analyst give this job as a library procedure's `model`."""
+        self._coordinators.call("POST", f"{self._path}/share?analyst={quote(analyst, safe='')}")
+
     def result(self, timeout: float | None = None, progress: Progress = None) -> Result:
         """Waits for the job to end. If it failed, raises its error.
 

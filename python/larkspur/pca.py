@@ -35,7 +35,7 @@ class PCA(Estimator):
             _arguments.whole_number("n_components", self.n_components, 1)
             args["k"] = self.n_components
         call = self._call(X, where)
-        variables = [v for v in call.selection.variables(columns) if columns is not None or v.kind != "text"]
+        variables = [v for v in call.selection.variables(columns, features=True) if columns is not None or v.kind != "text"]
         if not variables:
             raise ValueError(f"every column of '{X}' is text: name those to be one-hot coded in `columns`")
         self._check_preparation(variables, has_classes=False)

@@ -7,7 +7,7 @@ from typing import Any, Self
 
 import numpy as np
 
-from . import _arguments, _dml
+from . import _arguments, _dml, errors
 from ._labels import table
 from ._linear_model import Fit, LinearModel
 from ._preparation import DEFAULT_BINS
@@ -78,6 +78,18 @@ class GridSearchCV(_Search):
     def _search(self, model: LinearModel, fit: Fit, columns: Columns) -> tuple[LinearModel, Columns]:
         _arguments.one_of("scoring", self.scoring, (None, _loss_name(model)))
         grid = self._candidates()
+        try:
+            return self._best_of(grid, model, fit), columns
+        except errors.PolicyDenied as denial:
+            rounded = [{name: float(f"{value:.0e}") for name, value in point.items()} for point in grid]
+            if rounded == grid or denial.refusal.get("rule") != "NOT_ROUND":
+                raise
+        changes = {f"{old[name]:.4g} to {new[name]:g}": None for old, new in zip(grid, rounded) for name in old if old[name] != new[name]}
+        _arguments.warn(f"the sites admit penalties of one significant digit, so these were rounded: {', '.join(changes)}")
+        rounded = [point for at, point in enumerate(rounded) if point not in rounded[:at]]
+        return self._best_of(rounded, model, fit), columns
+
+    def _best_of(self, grid: list[dict[str, float]], model: LinearModel, fit: Fit) -> LinearModel:
         given: list[Mapping[str, Any]] = [unfitted(model).set_params(**params)._arguments() for params in grid]
         args = {plural: _dml.numbers(one.get(name, 0) for one in given) for name, plural in PENALTIES.items()}
         self._select(model, fit, {"folds": folds_of(self.cv, self.seed), **args})
@@ -93,7 +105,7 @@ class GridSearchCV(_Search):
         }
         self.best_index_ = int(means.argmax())
         self.best_params_, self.best_score_ = grid[self.best_index_], float(means.max())
-        return model.set_params(**self.best_params_), columns
+        return model.set_params(**self.best_params_)
 
     def _candidates(self) -> list[dict[str, float]]:
         """In scikit-learn's order. A last digit, which `logspace` may leave, is dropped: some sites take only one digit."""

@@ -9,6 +9,7 @@ import numpy as np
 
 from . import errors
 from ._bins import Bin, Bins, Cell, bin_arguments, edges_of, inner_edges, listed, listed_cells, warn_if_moved
+from ._expressions import Term
 from ._labels import Matrix
 from ._library import Call, unpacked
 from ._selection import Selection, Variable
@@ -18,6 +19,9 @@ from .summaries import bin_table
 
 if TYPE_CHECKING:
     from .client import Client
+
+PREDICTION = Variable("prediction", Term("constant", (0.0,)))
+"""Stands for a model's score, where bins are labelled."""
 
 WIDEN = "widen the cohorts, or leave out the smallest lender"
 NARROW = 0.2

@@ -23,7 +23,10 @@ GAPS = ("none", "many", "few")
 @restarting
 def count(client: "Client", dataset: str, *, where: str | None = None) -> int:
     """How many rows pass the filter."""
-    call = Call(Snapshot(client), dataset, where)
+    return rows_of(Call(Snapshot(client), dataset, where))
+
+
+def rows_of(call: Call) -> int:
     any_column = call.selection.variables(call.selection.dataset.columns[0])
     return round(float(call.run("count", {"columns": call.columns(any_column)})["rows"].item()))
 

@@ -26,7 +26,7 @@ public final class Catalog {
 
     private final Map<SiteId, MaskedTerms> optIns;
     private final Set<SiteId> needApprovals;
-    private final Map<SiteId, Integer> leastLenders = new HashMap<>();
+    private final Map<SiteId, CohortTerms> cohortTerms = new HashMap<>();
     private final Map<DatasetName, Withheld> withheld = new HashMap<>();
 
     private final List<LinkState> links;
@@ -35,7 +35,7 @@ public final class Catalog {
     private Catalog(Catalog same, Consumer<DatasetName> onLookup) {
         maps.putAll(same.maps);
         withheld.putAll(same.withheld);
-        leastLenders.putAll(same.leastLenders);
+        cohortTerms.putAll(same.cohortTerms);
         links = same.links;
         optIns = same.optIns;
         needApprovals = same.needApprovals;
@@ -83,15 +83,19 @@ public final class Catalog {
         return new Catalog(this, lookups);
     }
 
-    public Catalog withLeastLenders(Map<SiteId, Integer> bySite) {
+    public Catalog withCohortTerms(Map<SiteId, CohortTerms> bySite) {
         Catalog copy = new Catalog(this, onLookup);
-        copy.leastLenders.putAll(bySite);
+        copy.cohortTerms.putAll(bySite);
         return copy;
     }
 
     /** With how many, itself included, the site wants its rows pooled in a job that leaves some lender out. */
     public int leastLenders(SiteId site) {
-        return leastLenders.getOrDefault(site, 1);
+        return Math.max(1, cohortTerms(site).leastLenders());
+    }
+
+    public CohortTerms cohortTerms(SiteId site) {
+        return cohortTerms.getOrDefault(site, CohortTerms.NONE);
     }
 
     public List<LinkState> links() {

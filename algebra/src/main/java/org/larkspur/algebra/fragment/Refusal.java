@@ -165,7 +165,7 @@ public enum Refusal implements Answer {
     UNDECLARED_COLUMN(
             ErrorCode.POLICY_DENIED,
             "a derived column or label is not one that the site's policy admits",
-            "Use a stored column c, log(c), log(1 + c), sqrt(c), c ^ 2, c / d, is.nan(c), or a test of one column's levels or segments. Or ask the site's owner to list your formula under 'derived' in the policy."),
+            "Use a stored column c, log(c), log(1 + c), sqrt(c), c ^ 2, c * d, c / d, is.nan(c), or a test of one column's levels or segments. Or ask the site's owner to list your formula under 'derived' in the policy."),
     FEW_ROWS_DIFFER(
             ErrorCode.POLICY_DENIED,
             "a derived column or label tests a column that has a rare level or a few gaps, or divides by one in which a few rows stand out",

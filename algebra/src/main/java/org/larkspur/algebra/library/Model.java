@@ -25,20 +25,29 @@ public record Model(Optional<Origin> origin, SequencedMap<String, Matrix> parts)
     /** How the names begin of the outputs that are a job's model. */
     public static final String OUTPUTS = "model";
 
-    private static final Pattern ORIGIN = Pattern.compile(OF_A_JOB + "(\\S+) (round|fine) at([^;]*);");
+    private static final Pattern ORIGIN = Pattern.compile(OF_A_JOB + "(\\S+) (round|fine)(?: by (\\S+))? at([^;]*);");
     private static final Pattern PART = Pattern.compile("\\s*(\\w+) (\\d{1,9})x(\\d{1,9})(.*)", Pattern.DOTALL);
 
     /**
      * @param round whether each of the job's penalties had one significant digit
+     * @param author empty unless another analyst ran it, and has shared it
      * @param sites those whose rows it read
      */
-    public record Origin(String job, boolean round, List<String> sites) {}
+    public record Origin(String job, boolean round, Optional<String> author, List<String> sites) {
+        String text() {
+            return OF_A_JOB + job + (round ? " round" : " fine")
+                    + author.map(name -> " by " + name).orElse("") + " at " + String.join(" ", sites);
+        }
+    }
 
     public static Model parse(String text) {
         Matcher head = ORIGIN.matcher(text);
         Optional<Origin> origin = head.lookingAt()
-                ? Optional.of(
-                        new Origin(head.group(1), head.group(2).equals("round"), Parameter.wordsOf(head.group(3))))
+                ? Optional.of(new Origin(
+                        head.group(1),
+                        head.group(2).equals("round"),
+                        Optional.ofNullable(head.group(3)),
+                        Parameter.wordsOf(head.group(4))))
                 : Optional.empty();
         SequencedMap<String, Matrix> parts = new LinkedHashMap<>();
         for (String written :
@@ -61,8 +70,7 @@ public record Model(Optional<Origin> origin, SequencedMap<String, Matrix> parts)
     /** As {@link #parse} reads it, to the last bit. */
     public String text() {
         StringJoiner text = new StringJoiner("; ");
-        origin.ifPresent(from -> text.add(
-                OF_A_JOB + from.job + (from.round ? " round at " : " fine at ") + String.join(" ", from.sites)));
+        origin.ifPresent(from -> text.add(from.text()));
         parts.forEach((name, value) -> text.add(DoubleStream.of(value.values())
                 .mapToObj(Double::toString)
                 .collect(Collectors.joining(" ", name + " " + value.rows() + "x" + value.cols() + " ", ""))));

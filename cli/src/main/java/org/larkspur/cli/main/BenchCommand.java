@@ -1,11 +1,9 @@
 package org.larkspur.cli.main;
 
-import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.larkspur.cli.Installation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -19,15 +17,9 @@ final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        List<String> command = new ArrayList<>(List.of(Python.withSciPy(), "-m", "verification.benchmarks.burst"));
-        command.addAll(arguments);
-        ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
-        builder.environment()
-                .merge(
-                        "PYTHONPATH",
-                        Installation.home().toString(),
-                        (theirs, ours) -> ours + File.pathSeparator + theirs);
-        Process benchmark = builder.start();
+        Process benchmark = Python.module("numpy, scipy", "", "verification.benchmarks.burst", arguments)
+                .inheritIO()
+                .start();
         Runtime.getRuntime().addShutdownHook(new Thread(benchmark::destroy));
         return benchmark.waitFor();
     }

@@ -72,6 +72,7 @@ import picocli.CommandLine.ScopeType;
             EnrolCommand.class,
             TokenCommand.class,
             DoctorCommand.class,
+            ScoreCommand.class,
             AnchorCommand.class,
             AuditCommand.class,
             RecordLossCommand.class,

@@ -54,7 +54,13 @@ final class ConsortiumRoutes {
     }
 
     /** Positions count from 0. Mean keys and key digests stay with the coordinator. */
-    private record Range(String site, String version, long firstRow, long rows, int leastLenders) {}
+    private record Range(
+            String site,
+            String version,
+            long firstRow,
+            long rows,
+            int leastLenders,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<Double>> segments) {}
 
     private record Site(
             String name,
@@ -198,7 +204,8 @@ final class ConsortiumRoutes {
                         versions.get(holding.site().name()),
                         map.firstRowAt(holding.site()),
                         holding.rows(),
-                        catalog.leastLenders(holding.site())))
+                        catalog.leastLenders(holding.site()),
+                        catalog.cohortTerms(holding.site()).segmentsOf(map.dataset())))
                 .toList();
         List<String> sameKeys = catalog.datasets().stream()
                 .filter(other -> !other.dataset().equals(map.dataset()) && other.hasKeysOf(map))

@@ -14,6 +14,7 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.library.Model;
 import org.larkspur.algebra.library.Parameter;
@@ -75,7 +76,12 @@ record LibraryCalls(Jobs jobs) {
                 .allMatch(argument -> Parameter.isRound(argument.getValue()));
         return new Model(
                 Optional.of(new Model.Origin(
-                        id, round, List.copyOf(source.report().versions().keySet()))),
+                        id,
+                        round,
+                        Optional.of(fit.analyst())
+                                .filter(author -> !author.equals(asked.analyst()))
+                                .map(AnalystId::name),
+                        List.copyOf(source.report().versions().keySet()))),
                 parts);
     }
 
@@ -86,9 +92,13 @@ record LibraryCalls(Jobs jobs) {
         } catch (IllegalArgumentException _) {
             throw unusable("there is no completed job of yours with that id");
         }
-        return jobs.status(asked.analyst(), job, Duration.ZERO)
+        AnalystId author = new ModelShares(jobs).sharerOf(job, asked.analyst()).orElse(asked.analyst());
+        return jobs.status(author, job, Duration.ZERO)
                 .filter(status -> JobStatus.stateOf(status.job()) == JobStatus.State.COMPLETED)
-                .orElseThrow(() -> unusable("there is no completed job " + id + " of yours"));
+                .orElseThrow(() -> new LarkspurException(
+                        ErrorCode.SCRIPT_ERROR,
+                        "there is no completed job " + id + " of yours, and nobody has shared it with you",
+                        "Fit the model again, or ask its author to share it."));
     }
 
     /** The terms are as in {@code model of glm ridge with where}: its procedures, and what it must share besides its columns. */

@@ -218,6 +218,10 @@ public final class Jobs implements Leadership, AutoCloseable {
     }
 
     /** To be read only for a job that {@link #status} has shown to be the analyst's. */
+    public Optional<AnalystId> analystOf(JobId id) {
+        return ledger.job(id).map(Job::analyst);
+    }
+
     public JobDocuments documents() {
         return documents;
     }

@@ -88,6 +88,19 @@ paths:
         "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/jobs/{id}/share:
+    parameters:
+      - $ref: "#/components/parameters/JobId"
+    post:
+      summary: Let another analyst name this job as the model of a library procedure
+      description: The grant is recorded as a job that reads nothing. The other analyst still cannot see this job or its outputs.
+      parameters:
+        - {name: analyst, in: query, required: true, schema: {type: string}}
+      responses:
+        "202": {$ref: "#/components/responses/Accepted"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/jobs/{id}/plan:
     parameters:
       - $ref: "#/components/parameters/JobId"
@@ -704,6 +717,10 @@ components:
               first_row: {type: integer}
               rows: {type: integer}
               least_lenders: {type: integer, description: 'With how many lenders, itself included, the site wants its rows pooled in a job that leaves some out.'}
+              segments:
+                description: By column, the cut points that the site declares. A date is in days since 1970. Absent if there is none.
+                type: object
+                additionalProperties: {type: array, items: {type: number}}
 
     Site:
       type: object

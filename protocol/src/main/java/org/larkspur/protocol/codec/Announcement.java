@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.CohortTerms;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
@@ -36,7 +37,6 @@ import org.larkspur.protocol.Wire;
  * @param logSeq how long its boundary log was then, which puts its announcements in order
  * @param masked empty unless the site opts in to masked exchange
  * @param needsApprovals whether it answers only what an approved script asks
- * @param leastLenders see {@link Catalog#leastLenders}
  */
 public record Announcement(
         DataVersion version,
@@ -45,7 +45,7 @@ public record Announcement(
         long logSeq,
         Optional<MaskedTerms> masked,
         boolean needsApprovals,
-        int leastLenders,
+        CohortTerms cohorts,
         PublicationState publication,
         LinkTerms links) {
     /** The most that a coordinator keeps of one, encoded. It fits in one entry of the ledger. */
@@ -95,7 +95,7 @@ public record Announcement(
                 announcement.getLogSeq(),
                 masked,
                 announcement.getNeedsApprovals(),
-                announcement.getLeastLenders(),
+                DeclaredSegments.decode(announcement),
                 new PublicationState(
                         announcement.getPublication(),
                         announcement.getSchemas(),
@@ -111,7 +111,8 @@ public record Announcement(
                 .setVersion(version.name())
                 .setLogSeq(logSeq)
                 .setNeedsApprovals(needsApprovals)
-                .setLeastLenders(leastLenders)
+                .setLeastLenders(cohorts.leastLenders())
+                .addAllSegments(DeclaredSegments.encode(cohorts))
                 .setPublication(publication.number())
                 .setSchemas(publication.schemas())
                 .setProposal(publication.proposal());
@@ -172,7 +173,7 @@ public record Announcement(
                 named.add(new Withheld(holding.site(), holding.dataset(), Refusal.LARGE_CATALOG));
             }
         }
-        return new Announcement(version, kept, named, logSeq, masked, needsApprovals, leastLenders, publication, links);
+        return new Announcement(version, kept, named, logSeq, masked, needsApprovals, cohorts, publication, links);
     }
 
     /** As a job that includes only these sites sees it: a linked dataset has their ranges and no others. */
@@ -194,7 +195,7 @@ public record Announcement(
                 kept.add(holding.linkedTo(ranges));
             }
         }
-        return new Announcement(version, kept, named, logSeq, masked, needsApprovals, leastLenders, publication, links);
+        return new Announcement(version, kept, named, logSeq, masked, needsApprovals, cohorts, publication, links);
     }
 
     /** Empty if it names no dataset. */
@@ -212,9 +213,8 @@ public record Announcement(
 
     /** What some sites' announcements say of the wanted datasets. */
     public static Catalog catalogOf(Collection<Announcement> announcements, Predicate<DatasetName> wanted) {
-        Map<SiteId, Integer> leastLenders = new HashMap<>();
-        announcements.forEach(one ->
-                one.site().ifPresent(site -> leastLenders.put(site, Math.max(1, one.leastLenders))));
+        Map<SiteId, CohortTerms> terms = new HashMap<>();
+        announcements.forEach(one -> one.site().ifPresent(site -> terms.put(site, one.cohorts)));
         return new Catalog(
                         announcements.stream()
                                 .flatMap(announcement -> announcement.holdings.stream())
@@ -233,7 +233,7 @@ public record Announcement(
                                 .flatMap(announcement ->
                                         announcement.holdings.stream().map(Holding::site))
                                 .collect(Collectors.toSet()))
-                .withLeastLenders(leastLenders);
+                .withCohortTerms(terms);
     }
 
     /** The opt-ins among some sites' announcements. */

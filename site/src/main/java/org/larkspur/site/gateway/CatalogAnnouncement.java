@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.larkspur.algebra.catalog.CohortTerms;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.catalog.MaskedTerms;
@@ -16,6 +17,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.site.boundary.LogHead;
+import org.larkspur.site.policy.CutPoints;
 import org.larkspur.site.policy.LenderCount;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Snapshot;
@@ -28,7 +30,7 @@ record CatalogAnnouncement(
         List<Withheld> withheld,
         Optional<MaskedTerms> masked,
         boolean needsApprovals,
-        int leastLenders,
+        CohortTerms cohorts,
         LinkTerms links) {
     static CatalogAnnouncement of(
             Snapshot snapshot, SitePolicy policy, Optional<MaskedTerms> masked, Set<LinkTerms.Failure> failures) {
@@ -50,17 +52,17 @@ record CatalogAnnouncement(
                 withheld,
                 masked,
                 policy.needsApprovals(),
-                LenderCount.least(policy),
+                new CohortTerms(LenderCount.least(policy), CutPoints.declaredFor(holdings, policy)),
                 links);
     }
 
     /** Without the holdings, which may be large, and follow from the rest. */
     CatalogAnnouncement outline() {
-        return new CatalogAnnouncement(version, List.of(), withheld, masked, needsApprovals, leastLenders, links);
+        return new CatalogAnnouncement(version, List.of(), withheld, masked, needsApprovals, cohorts, links);
     }
 
     Announcement announced(LogHead head, PublicationState publication) {
         return new Announcement(
-                version, holdings, withheld, head.seq(), masked, needsApprovals, leastLenders, publication, links);
+                version, holdings, withheld, head.seq(), masked, needsApprovals, cohorts, publication, links);
     }
 }

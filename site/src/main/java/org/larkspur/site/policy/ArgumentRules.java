@@ -21,6 +21,7 @@ import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.library.Curve;
 import org.larkspur.algebra.library.Formula;
@@ -185,6 +186,7 @@ final class ArgumentRules {
                         .allMatch(own -> origin.sites().contains(own.site().name())),
                 Refusal.TYPED_IN);
         Denial.unless(origin.round(), Refusal.NOT_ROUND);
+        Denial.unless(origin.author().map(AnalystId::new).map(policy::admits).orElse(true), Refusal.NOT_ADMITTED);
     }
 
     /** A coordinator holds a model to its own {@code columns}. Any further list must be those again, of another dataset. */
@@ -231,9 +233,25 @@ final class ArgumentRules {
         } else if (call.isCallOf("is.nan") && call.operand(0) instanceof Formula.Name name) {
             uses.tested(ColumnUses.stored(names.one(name)), List.of());
             return true;
+        } else if (call.isCallOf("*")) {
+            return isProduct(call);
         } else {
             return Curve.of(call).kind() == Curve.Kind.NONE ? isFlag(call) : isCurve(call);
         }
+    }
+
+    /** Each factor is held to what both sides of a ratio are. A square must be written {@code c ^ 2}, which has a stricter rule. */
+    private boolean isProduct(Formula.Call product) {
+        if (!product.operands().stream().allMatch(factor -> isNumber(factor) && isDivisor(factor))) {
+            return false;
+        }
+        Variable left = names.one(product.operand(0));
+        Variable right = names.one(product.operand(1));
+        uses.inRatio(left, right);
+        uses.inRatio(right, left);
+        RowExpr recipe = names.one(product).recipe();
+        splits.noteCurve(recipe, Curve.Kind.NONE, recipe);
+        return !left.recipe().equals(right.recipe());
     }
 
     private boolean isCurve(Formula.Call call) {

@@ -2,7 +2,6 @@ package org.larkspur.site.policy;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.larkspur.algebra.catalog.Dates;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.fragment.Refusal;
@@ -112,7 +110,7 @@ public record SitePolicy(
                 throw new IllegalArgumentException("\"links\" cannot link '" + own + "' with itself");
             }
         });
-        segments.values().forEach(columns -> columns.values().forEach(cuts -> cuts.forEach(SitePolicy::cut)));
+        segments.values().forEach(columns -> columns.values().forEach(CutPoints::of));
         Stream.of(derived, weights)
                 .flatMap(listed -> listed.values().stream())
                 .flatMap(List::stream)
@@ -180,17 +178,7 @@ public record SitePolicy(
     Optional<List<Double>> cutsOf(DatasetName dataset, String column) {
         return Optional.ofNullable(
                         segments.getOrDefault(dataset.name(), Map.of()).get(column))
-                .map(cuts -> cuts.stream().map(SitePolicy::cut).toList());
-    }
-
-    private static double cut(String text) {
-        double days = Dates.parse(text);
-        try {
-            return Double.isNaN(days) ? new BigDecimal(text).doubleValue() : days;
-        } catch (NumberFormatException _) {
-            throw new IllegalArgumentException(
-                    "\"" + text + "\" in \"segments\" is neither a number nor a date. A text column takes []");
-        }
+                .map(CutPoints::of);
     }
 
     public boolean admits(AnalystId analyst) {

@@ -227,10 +227,18 @@ final class TableDirectory implements AutoCloseable {
     }
 
     Path pathOf(SegmentId id) {
-        return tables.resolve(id.hex() + ".table");
+        return segmentIn(tables.getParent(), id);
     }
 
     private Path pathOf(TableId id) {
-        return lists.resolve(id.hex() + SegmentList.SUFFIX);
+        return listIn(lists.getParent(), id);
+    }
+
+    static Path segmentIn(Path folder, SegmentId id) {
+        return folder.resolve("tables").resolve(id.hex() + ".table");
+    }
+
+    static Path listIn(Path folder, TableId id) {
+        return folder.resolve("lists").resolve(id.hex() + SegmentList.SUFFIX);
     }
 }

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.catalog.CohortTerms;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
@@ -111,7 +112,7 @@ class TableTest {
                         0,
                         Optional.empty(),
                         false,
-                        1,
+                        CohortTerms.NONE,
                         PublicationState.UNSTATED,
                         LinkTerms.NONE);
                 heard.addAll(

@@ -1,0 +1,175 @@
+"""A fitted model's drift and performance, segment by segment. `monitor` is its method."""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from . import _arguments, errors, stability
+from ._bins import Bins, bin_arguments, edges_of, inner_edges, listed_cells
+from ._labels import table
+from ._library import Call, unpacked
+from ._segments import Segment, in_each, segments_of
+from ._selection import Variable
+from ._snapshot import Snapshot, restarting
+from .job import Result
+from .summaries import rows_of
+
+if TYPE_CHECKING:
+    from ._linear_model import LinearModel
+
+REFUSALS = (errors.TooFewRows, errors.PolicyDenied, errors.CrossSiteRows)
+
+Figures = dict[str, Any]
+
+
+def monitor(model: "LinearModel", X: str, y: str, *, baseline: str | None, by: str, where: str | None = None, bins: Bins = 10) -> Any:
+    """A row for each declared segment of `by` that has rows, such as a month, within the cohort `where`.
+
+    "psi" is the stability of the predictions against the cohort `baseline`, and "psi NAME" that of each column. Their bins are
+    frozen at the baseline's equal shares, and `attrs["tables"]` has them by segment and figure. A figure that some site
+    refuses is NaN, and "reason" says why. `larkspur.plot_monitoring` draws the table.
+    """
+    model._require_classes("monitor")
+    model._require_fit()
+    arguments = model, X, y, baseline, by, where, bins
+    if getattr(model.client, "_able", False):
+        with suppress(*REFUSALS):
+            return _monitored(*arguments, must_answer=True)
+    return _monitored(*arguments, must_answer=False)
+
+
+@restarting
+def _monitored(
+    model: "LinearModel", X: str, y: str, baseline: str | None, by: str, where: str | None, bins: Bins, must_answer: bool
+) -> Any:
+    snapshot = model._snapshot()
+    if rows_of(Call(snapshot, X, baseline)) == 0:
+        raise ValueError(f"no row of '{X}' is in the baseline, {baseline}")
+    segments = segments_of(snapshot, X, by, where)
+    drift = _Drift(model, snapshot, X, baseline, bins)
+    tasks: dict[Call, tuple[Segment, str, Callable[[Call], Figures]]] = {}
+    for segment in segments:
+        for name, work in (("default_rate", _rates), ("auc", _ranking)):
+            tasks[Call(snapshot, X, segment.where)] = segment, name, partial(work, model, y)
+        for name in drift.variables:
+            tasks[Call(snapshot, X)] = segment, name, partial(drift.figures, name, segment)
+
+    def done(call: Call) -> Figures:
+        _, name, work = tasks[call]
+        # Each frozen edge that a segment cannot count would have a warning. The tables have the edges.
+        _arguments.HELD.set([] if name in drift.variables else _arguments.HELD.get())
+        try:
+            return work(call)
+        except REFUSALS as refusal:
+            # Leaving lenders out does not mend the others.
+            if must_answer and isinstance(refusal, errors.TooFewRows):
+                raise
+            return {f"reason {name}": f"{name}: {refusal.message}"}
+
+    lines: dict[Segment, Figures] = {segment: {} for segment in segments}
+    for (segment, _, _), figures in zip(tasks.values(), in_each(list(tasks), done), strict=True):
+        lines[segment] |= figures
+    return _frame(lines, list(drift.variables))
+
+
+def _rates(model: "LinearModel", y: str, call: Call) -> Figures:
+    """Those that no site refuses replace the estimates of `_ranking`."""
+    observed, predicted = unpacked(model._measure(call, y, {"measure": "means"})["means"])[0].tolist()
+    if math.isnan(observed):
+        raise errors.TooFewRows(f"some lender has too few rows of one class of '{y}' in the segment")
+    return {"default_rate": observed} | ({} if math.isnan(predicted) else {"predicted_rate": predicted})
+
+
+def _ranking(model: "LinearModel", y: str, call: Call) -> Figures:
+    found = model._validate(call, y, None)
+    bands = found.calibration
+    estimate = float(np.average(bands["predicted"], weights=bands["count"])) if hasattr(bands, "iloc") else math.nan
+    return {"auc": found.auc, "auc_low": found.auc_bounds[0], "auc_high": found.auc_bounds[1], "estimated rate": estimate}
+
+
+class _Drift:
+    """Compares segments with a baseline, in bins that are fixed once for all of them."""
+
+    def __init__(self, model: "LinearModel", snapshot: Snapshot, dataset: str, baseline: str | None, bins: Bins) -> None:
+        self._model, self._snapshot, self._dataset, self._baseline = model, snapshot, dataset, baseline
+        columns = {encoder.variable.term: encoder.variable for encoder in reversed(model._encoders)}
+        self.variables: dict[str, Variable | None] = {"psi": None}
+        self.variables |= {f"psi {variable.column_name}": variable for variable in reversed(columns.values())}
+        calls = {Call(snapshot, dataset): name for name in self.variables}
+        frozen = in_each(list(calls), lambda call: self._frozen(call, calls[call], bins))
+        self._bins = dict(zip(self.variables, frozen, strict=True))
+
+    def figures(self, name: str, segment: Segment, call: Call) -> Figures:
+        bins, variable = self._bins[name], self.variables[name] or stability.PREDICTION
+        found = stability.compare(self._counted(call, name, segment.where, bins), variable, bins)
+        return {name: found.psi, f"table {name}": found.table}
+
+    def _frozen(self, call: Call, name: str, bins: Bins) -> Bins:
+        """Levels need no edges. If the baseline is refused, so is each segment, with the reason."""
+        variable = self.variables[name]
+        wanted = bins if variable is None or not edges_of(bins) else 10
+        if not edges_of(wanted) and not (variable and variable.levels):
+            with suppress(*REFUSALS):
+                cells = listed_cells(unpacked(self._counted(call, name, self._baseline, wanted)["bins"]))
+                return inner_edges(cell.bin for cell in cells) or wanted
+        return wanted
+
+    def _counted(self, call: Call, name: str, actual: str | None, bins: Bins) -> Result:
+        sides = {"expected": self._snapshot.select(self._dataset, self._baseline), "actual": self._snapshot.select(self._dataset, actual)}
+        args = {side: rows.cohort() for side, rows in sides.items()} | bin_arguments(bins)
+        call.selection.datasets_read.update(*(rows.datasets_read for rows in sides.values()))
+        if variable := self.variables[name]:
+            return call.run("psi", {"columns": call.columns([variable]), **args})
+        return self._model._run_on_scores(call, "psi", args)
+
+
+def _frame(lines: Mapping[Segment, Figures], drifts: Sequence[str]) -> Any:
+    for line in lines.values():
+        line.setdefault("predicted_rate", line.get("estimated rate", math.nan))
+    names = ["psi", "default_rate", "predicted_rate", "auc", "auc_low", "auc_high", *drifts[1:]]
+    columns: Figures = {"rows": [segment.rows for segment in lines]}
+    columns |= {name: [line.get(name, math.nan) for line in lines.values()] for name in names}
+    columns["reason"] = ["; ".join(why for name, why in line.items() if name.startswith("reason ")) for line in lines.values()]
+    frame = table(columns, [segment.label for segment in lines])
+    if hasattr(frame, "attrs"):
+        frame.attrs["tables"] = _Tables(
+            {(segment.label, name): line[f"table {name}"] for segment, line in lines.items() for name in drifts if name in line}
+        )
+    return frame
+
+
+class _Tables(dict[tuple[str, str], Any]):
+    """pandas copies and compares a frame's `attrs` in most operations, which frames within them do not allow."""
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> "_Tables":
+        return self
+
+    def __eq__(self, other: object) -> bool:
+        return self is other
+
+
+def plot_monitoring(monitoring: Any) -> Any:
+    """Draws a table of `monitor` in three panels, and gives Matplotlib's figure."""
+    from matplotlib import pyplot
+
+    figure, (drift, rates, ranking) = pyplot.subplots(3, sharex=True, layout="constrained")
+    segments = list(monitoring.index)
+    for name in [name for name in monitoring if name.startswith("psi ")]:
+        drift.plot(segments, monitoring[name], color="0.8", linewidth=1)
+    drift.plot(segments, monitoring["psi"], marker="o", label="score")
+    drift.plot([], [], color="0.8", label="columns")
+    drift.set_ylabel("PSI")
+    rates.plot(segments, monitoring["default_rate"], marker="o", label="observed")
+    rates.plot(segments, monitoring["predicted_rate"], marker="o", label="predicted")
+    rates.set_ylabel("Default rate")
+    ranking.plot(segments, monitoring["auc"], marker="o")
+    ranking.fill_between(segments, monitoring["auc_low"], monitoring["auc_high"], alpha=0.2)
+    ranking.set_ylabel("AUC")
+    ranking.tick_params(axis="x", labelrotation=45)
+    drift.legend()
+    rates.legend()
+    return figure

@@ -1,0 +1,168 @@
+"""A fitted model's review: sharing it, choosing a cut-off, and comparing it with another. `share` and `cutoffs` are its methods."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from . import _arguments, errors
+from ._labels import Matrix, table
+from ._library import Call, unpacked
+from ._ranking import Bands
+from ._segments import Segment, in_each, segments_of
+from ._snapshot import restarting
+from .client import connect
+from .job import Result
+from .validation import Validation
+
+if TYPE_CHECKING:
+    from ._linear_model import LinearModel
+
+FINEST = 10**6
+"""As `bins`, it merges none."""
+
+SHARED_WITHIN = 2
+"""Segments get the same cut-off if they can all be counted at one whose odds are within this factor of the wanted one's."""
+
+
+def share(model: "LinearModel", analyst: str) -> None:
+    """Lets another analyst validate this model at the sites. Send them the file that `save` writes, for `larkspur.load`."""
+    model._require_fit()
+    if not isinstance(analyst, str):
+        raise TypeError(f"give one analyst's name, not a {type(analyst).__name__}")
+    (model.client or connect()).job(model.provenance_["job"]).share(analyst)
+
+
+@restarting
+def cutoffs(
+    model: "LinearModel",
+    X: str,
+    y: str,
+    at: float | Sequence[float] | None = None,
+    *,
+    by: str | None = None,
+    exposure: str | None = None,
+    where: str | None = None,
+) -> Any:
+    """What follows from approving the rows whose predicted probability is at most a cut-off.
+
+    Each of `at` moves to the nearest edge at which the sites count both classes, which "cutoff" gives. By default every
+    such edge has a row. `by` names a declared column, for rows by segment. "expected_loss" sums the approved rows' predictions
+    times their `exposure`, or times 1. The pooled rows' own figures lie within the "_error" columns of these.
+    """
+    model._require_classes("cutoffs")
+    model._require_fit()
+    wanted = None if at is None else _probabilities(at)
+    snapshot = model._snapshot()
+
+    def curve_of(call: Call) -> _Curve:
+        call.require_number("exposure", exposure)
+        args = {"measure": "bands", "bins": FINEST, "exposure": call.column("exposure", exposure)}
+        return _Curve.of(model._measure(call, y, args), exposure)
+
+    segments = segments_of(snapshot, X, by, where) if by else [Segment("all", where)]
+    curves = in_each([Call(snapshot, X, segment.where) for segment in segments], curve_of)
+    lines = [
+        ({"segment": segment.label} if by else {}) | {"wanted": one} | curve.line_at(_edge_for(one, curve, curves))
+        for segment, curve in zip(segments, curves, strict=True)
+        for one in (curve.edges if wanted is None else wanted)
+    ]
+    if moved := dict.fromkeys(f"{line['wanted']:g} to {line['cutoff']:g}" for line in lines if line["wanted"] != line["cutoff"]):
+        _arguments.warn(f"cut-offs were moved to edges at which the sites can count: {', '.join(moved)}")
+    return table({name: [line[name] for line in lines] for name in lines[0]}, range(len(lines)))
+
+
+@dataclass(frozen=True)
+class _Curve:
+    """Totals up to each band's upper edge. `slack` is how many rows each count may be off, and NaN for an estimate."""
+
+    edges: Matrix
+    rows: Matrix
+    events: Matrix
+    slack: float
+    amounts: dict[str, Matrix]
+
+    @staticmethod
+    def of(result: Result, exposure: str | None) -> "_Curve":
+        is_counted = "bins 0" in result
+        bands = Bands(*unpacked(result["bins 0" if is_counted else "estimated bins 0"]).T)
+        if len(bands.upper) < 2:
+            raise errors.TooFewRows(
+                "some lender has too few rows of each class to count them on both sides of any cut-off",
+                "Widen `where`, or leave out such lenders with consortium.where_able().",
+            )
+        slack = unpacked(result["counts 0"])[0, -1] if is_counted else math.nan
+        amounts = {"expected_loss": np.cumsum(bands.counts * bands.scores)}
+        # Blurring moves a few rows over the edge, and each band's mean score by a few rows' distance from its ends.
+        amounts["expected_loss_error"] = slack * np.cumsum(3 * np.minimum(bands.upper, 1))
+        if exposure is not None:
+            if not is_counted:
+                raise errors.CrossSiteRows(f"'{exposure}' cannot be summed by a score of both sides' columns", "Leave out `exposure`.")
+            names = "exposure", "expected_loss", "exposure_error", "expected_loss_error"
+            amounts = dict(zip(names, unpacked(result["exposures"]).T, strict=True))
+        return _Curve(bands.upper[:-1], np.cumsum(bands.counts), np.cumsum(bands.events), slack, amounts)
+
+    def line_at(self, edge: float) -> dict[str, float]:
+        at = int(np.searchsorted(self.edges, edge))
+        approved, rate = self.rows[at], self.events[at] / self.rows[at]
+        return {
+            "cutoff": edge,
+            "approval_rate": approved / self.rows[-1],
+            "bad_rate": rate,
+            "approved": round(approved),
+            "approval_rate_error": self.slack / self.rows[-1],
+            "bad_rate_error": self.slack * (1 + rate) / (approved - self.slack),
+        } | {name: totals[at] for name, totals in self.amounts.items()}
+
+
+def _probabilities(at: float | Sequence[float]) -> list[float]:
+    wanted = list(at) if isinstance(at, Sequence | np.ndarray) else [at]
+    if not wanted or not all(_arguments.is_number(one) and 0 < one < 1 for one in wanted):
+        raise ValueError(f"at must have probabilities between 0 and 1, as in at=[0.02, 0.05], not {at!r}")
+    return [float(one) for one in wanted]
+
+
+def _edge_for(wanted: float, curve: _Curve, curves: Sequence[_Curve]) -> float:
+    def distance(edge: float) -> float:
+        return abs(math.log(edge * (1 - wanted) / (wanted * (1 - edge)))) if 0 < edge < 1 else math.inf
+
+    shared = [edge for edge in curve.edges if distance(edge) <= math.log(SHARED_WITHIN) and all(edge in one.edges for one in curves)]
+    return float(min(shared or curve.edges, key=distance))
+
+
+@dataclass(frozen=True, repr=False)
+class Comparison:
+    """`difference` is the first model's AUC less the second's. On the pooled rows it lies within `bounds`.
+
+    The bounds say nothing of sampling: each validation has its own `auc_std_error`.
+    """
+
+    first: Validation
+    second: Validation
+
+    @property
+    def difference(self) -> float:
+        return self.first.auc - self.second.auc
+
+    @property
+    def bounds(self) -> tuple[float, float]:
+        return self.first.auc_bounds[0] - self.second.auc_bounds[1], self.first.auc_bounds[1] - self.second.auc_bounds[0]
+
+    def __repr__(self) -> str:
+        reach = "{:+.4f} to {:+.4f}".format(*self.bounds)
+        return f"<Comparison on {self.first.rows:,} rows: AUC {self.first.auc:.4f} less {self.second.auc:.4f} is {self.difference:+.4f} ({reach})>"
+
+
+@restarting
+def compare(
+    model: "LinearModel", other: "LinearModel", X: str, y: str, *, where: str | None = None, sample_weight: str | None = None
+) -> Comparison:
+    """Validates two models of a label with two classes on the same rows, through the first one's client."""
+    for one in model, other:
+        one._require_classes("compare")
+        one._require_fit()
+    snapshot = model._snapshot()
+    calls = {Call(snapshot, X, where): one for one in (model, other)}
+    return Comparison(*in_each(list(calls), lambda call: calls[call]._validate(call, y, sample_weight)))
