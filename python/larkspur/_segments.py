@@ -4,6 +4,7 @@ import bisect
 import json
 import math
 from collections.abc import Callable, Sequence
+from itertools import pairwise
 from typing import NamedTuple, TypeVar
 
 from . import _able, errors
@@ -42,7 +43,7 @@ def segments_of(snapshot: Snapshot, dataset: str, by: str, where: str | None = N
         # A series of dates runs years ahead of the rows.
         cuts = cuts[: max(1, bisect.bisect_left(cuts, True, key=lambda cut: is_empty(f"{name} >= {cut}")))]
         tests = {f"before {cuts[0]}".replace('"', ""): f"{name} < {cuts[0]}"}
-        tests |= {low.strip('"'): f"{name} >= {low} and {name} < {high}" for low, high in zip(cuts, cuts[1:])}
+        tests |= {low.strip('"'): f"{name} >= {low} and {name} < {high}" for low, high in pairwise(cuts)}
         tests[cuts[-1].strip('"')] = f"{name} >= {cuts[-1]}"
     tests["(missing)"] = f"isna({name})"
     calls = [Call(snapshot, dataset, within(test)) for test in tests.values()]

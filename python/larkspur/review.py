@@ -32,7 +32,7 @@ def share(model: "LinearModel", analyst: str) -> None:
     model._require_fit()
     if not isinstance(analyst, str):
         raise TypeError(f"give one analyst's name, not a {type(analyst).__name__}")
-    (model.client or connect()).job(model.provenance_["job"]).share(analyst)
+    (model.client or connect()).job(str(model.provenance_["job"])).share(analyst)
 
 
 @restarting
@@ -67,7 +67,7 @@ def cutoffs(
     lines = [
         ({"segment": segment.label} if by else {}) | {"wanted": one} | curve.line_at(_edge_for(one, curve, curves))
         for segment, curve in zip(segments, curves, strict=True)
-        for one in (curve.edges if wanted is None else wanted)
+        for one in (curve.edges.tolist() if wanted is None else wanted)
     ]
     if moved := dict.fromkeys(f"{line['wanted']:g} to {line['cutoff']:g}" for line in lines if line["wanted"] != line["cutoff"]):
         _arguments.warn(f"cut-offs were moved to edges at which the sites can count: {', '.join(moved)}")

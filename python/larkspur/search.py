@@ -84,7 +84,8 @@ class GridSearchCV(_Search):
             rounded = [{name: float(f"{value:.0e}") for name, value in point.items()} for point in grid]
             if rounded == grid or denial.refusal.get("rule") != "NOT_ROUND":
                 raise
-        changes = {f"{old[name]:.4g} to {new[name]:g}": None for old, new in zip(grid, rounded) for name in old if old[name] != new[name]}
+        pairs = [(old[name], new[name]) for old, new in zip(grid, rounded, strict=True) for name in old]
+        changes = dict.fromkeys(f"{old:.4g} to {new:g}" for old, new in pairs if old != new)
         _arguments.warn(f"the sites admit penalties of one significant digit, so these were rounded: {', '.join(changes)}")
         rounded = [point for at, point in enumerate(rounded) if point not in rounded[:at]]
         return self._best_of(rounded, model, fit), columns
