@@ -2,6 +2,7 @@ package org.larkspur.coordinator.federation;
 
 import java.util.List;
 import java.util.Optional;
+import org.larkspur.algebra.catalog.CohortTerms;
 import org.larkspur.algebra.catalog.Currencies;
 import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.catalog.MaskedTerms;
@@ -17,7 +18,7 @@ record AnnouncedTerms(
         List<Withheld> withheld,
         Optional<MaskedTerms> masked,
         boolean needsApprovals,
-        int leastLenders,
+        CohortTerms cohorts,
         LinkTerms links,
         List<Currencies> currencies) {
     static AnnouncedTerms of(Announcement announcement) {
@@ -27,7 +28,7 @@ record AnnouncedTerms(
                 announcement.withheld(),
                 announcement.masked(),
                 announcement.needsApprovals(),
-                announcement.leastLenders(),
+                announcement.cohorts(),
                 announcement.links(),
                 Currencies.of(announcement.holdings()));
     }
