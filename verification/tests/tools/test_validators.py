@@ -91,7 +91,7 @@ def test_a_grid_is_one_job_and_scores_as_each_cross_validation_would(large, rows
     pooled = linear_model.LogisticRegression(**search.best_params_, solver="newton-cholesky", tol=1e-12)
     assert_allclose(best.coef_, pooled.fit(best.preprocess(rows[kept]), bad[kept]).coef_, rtol=1e-7)
     with pytest.raises(errors.PolicyDenied, match="digit"):
-        GridSearchCV(search.estimator, {"C": [1, 1.0001]}).fit("loans", BAD, COLUMNS)
+        large.run(search.result_.script, search.result_.args | {"Cs": "1 1.0001 1 1"})
 
 
 def stepwise(cost, direction):
