@@ -135,7 +135,7 @@ def warn(variable: Variable, problem: str, detail: str) -> None:
     elif problem == "is not clipped":
         _arguments.warn(
             f"winsorize clips no {detail} values of '{variable.name}': some lender has too few rows "
-            "there, or an earlier column orders the rows nearly alike. "
+            "there, or a few gaps among whole numbers, or an earlier column orders the rows nearly alike. "
             "Raise winsorize, widen `where`, or give limits of your own, as in "
             f'"min(max({variable.expression}, <low>), <high>)". {IF_DERIVED}'
         )
@@ -219,7 +219,8 @@ def _of_column(variable: Variable, problem: str, detail: str) -> LarkspurError:
         case "has a few gaps, and no common fill":
             return TooFewRows(
                 f"the gaps of '{name}' cannot be filled: several lenders have only a few of them, and each takes a fill of its own",
-                'Bin the column with encoding="woe" or "onehot", or leave out such a lender, or ask its owner to fill the gaps.',
+                'Bin the column with encoding="woe" or "onehot", or leave out such a lender, '
+                'or ask the owners to agree on a number under "fills" in the schema.',
             )
         case "has levels that cannot be kept apart":
             remedy = "Give merge_levels=True to let them share a coefficient."

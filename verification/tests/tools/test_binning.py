@@ -142,6 +142,18 @@ def test_a_level_with_few_events_joins_the_next_in_order_with_a_warning(client, 
         assert list(client.means("loans", "bad", by=column).index) == list(table.index)
 
 
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_in_a_fold_a_level_stays_apart_just_if_it_keeps_enough_events(client):
+    """The secret draw leaves the small lender's safe loans 48 events on average."""
+    folds = "fold(5, 1) != 1"
+    try:
+        has_enough = client.count("loans", where=f'{folds} and channel == "safe" and bad == 1 and site("small")') >= 50
+    except errors.TooFewRows:
+        has_enough = False
+    table = client.woe("loans", "channel", "bad", where=folds).table
+    assert list(table.index) == (["direct | risky", "safe"] if has_enough else ["direct | risky | safe"])
+
+
 @pytest.mark.parametrize("column", ["status", "channel", "safe_gaps"])
 def test_no_bin_that_is_counted_on_the_way_has_a_few_events_at_a_lender(client, column):
     table = client.woe("loans", column, "bad", bins=1000).table

@@ -51,12 +51,8 @@ def test_weighted_bins_of_a_logarithm_that_is_often_zero_are_those_of_its_column
     assert_allclose(logged, plain, rtol=1e-9)
 
 
-@known_issue("C47: a lender whose values are all common certifies another fill", symptom="each takes a fill of its own")
 def test_a_few_missing_ages_at_each_lender_are_filled(client):
-    try:
-        model = LogisticRegression(penalty=None, impute="fixed", client=client).fit("loans", "bad", ["age"])
-    except errors.TooFewRows as refusal:
-        raise AssertionError(refusal.message) from refusal
+    model = LogisticRegression(penalty=None, impute="fixed", client=client).fit("loans", "bad", ["age"])
     assert_matches_statsmodels(model, LOANS)
 
 

@@ -20,8 +20,7 @@ ROWS = 9000
 
 def _loans():
     random = np.random.default_rng(1840)
-    # Each lender has rare ages, so all certify the same fill.
-    loans = pd.DataFrame({"risk": random.normal(size=ROWS), "age": random.integers(18, 90, ROWS)})
+    loans = pd.DataFrame({"risk": random.normal(size=ROWS), "age": random.integers(18, 70, ROWS)})
     loans["used"] = np.where(random.random(ROWS) < 0.6, 0, random.gamma(2, 1, ROWS))
     loans["months"] = np.where(random.random(ROWS) < 0.2, np.nan, random.integers(0, 120, ROWS))
     loans["home"] = random.choice(["own", "rent", "family", "boat", None], ROWS, p=[0.45, 0.4, 0.09, 0.01, 0.05])

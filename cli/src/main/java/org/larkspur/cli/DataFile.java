@@ -134,7 +134,7 @@ public record DataFile(String site, String dataset, Path path) {
                     (file, own) -> own.withFormat(drafts.get(file.path).format()));
             SchemaFile draft = drafts.get(files.getFirst().path);
             if (!skip.isEmpty() || !draft.borrower().isEmpty() || isNeeded(draft, schemas)) {
-                schemas.replaceAll((file, own) -> drafts.get(file.path).withNotAmounts(own.notAmounts()));
+                schemas.replaceAll((file, own) -> drafts.get(file.path).withChoicesOf(own));
                 owner.printf(
                         "Drafted a schema for %1$s. If it is wrong, put a %1$s.schema.json beside the files.%n%2$s%n",
                         files.getFirst().dataset, draft.summary());

@@ -39,6 +39,7 @@ final class DecodedRows implements RowSource {
         this.borrower = agreed.borrower();
         this.skip = Stream.concat(agreed.skip().stream(), Stream.of(borrower).filter(name -> !name.isEmpty()))
                 .toList();
+        agreed.requireFillsAmong(schema);
         this.notAmounts = agreed.notAmountsAmong(schema.names());
         this.rareAsListed = agreed.rare();
         this.hasKinds = !agreed.columns().isEmpty();

@@ -36,6 +36,7 @@ import org.larkspur.algebra.catalog.Schema;
  * @param columns none if there is no schema, so that all the file's columns are numbers
  * @param skip the columns of the file that are left out, such as names and addresses
  * @param notAmounts columns of numbers that are no amounts of money, and so may be pooled where sites' currencies differ
+ * @param fills for columns of numbers, the only value with which a few gaps may be filled where scripts need approval
  * @param rare for each text column, the values that this site counts as {@link #OTHER}; they never leave it
  * @param usualOrder where there is no schema, the order to keep if the file has just these columns
  * @param format how this site writes the file
@@ -45,6 +46,7 @@ public record SchemaFile(
         List<Column> columns,
         List<String> skip,
         @JsonProperty("not_amounts") List<String> notAmounts,
+        Map<String, Double> fills,
         Map<String, Set<String>> rare,
         List<String> usualOrder,
 
@@ -86,7 +88,7 @@ public record SchemaFile(
     }
 
     public SchemaFile(List<Column> columns, List<String> skip, Map<String, Set<String>> rare, List<String> usualOrder) {
-        this(columns, skip, List.of(), rare, usualOrder, Format.NONE, "");
+        this(columns, skip, List.of(), Map.of(), rare, usualOrder, Format.NONE, "");
     }
 
     public SchemaFile {
@@ -94,6 +96,10 @@ public record SchemaFile(
         columns = columns == null ? List.of() : List.copyOf(columns);
         skip = skip == null ? List.of() : List.copyOf(skip);
         notAmounts = notAmounts == null ? List.of() : List.copyOf(notAmounts);
+        fills = fills == null ? Map.of() : new TreeMap<>(fills);
+        if (fills.values().stream().anyMatch(fill -> fill == null || !Double.isFinite(fill))) {
+            throw new IllegalArgumentException("each of the 'fills' must be a finite number");
+        }
         rare = rare == null ? Map.of() : rare;
         usualOrder = usualOrder == null ? List.of() : usualOrder;
         borrower = borrower == null || borrower.equals(RowSource.KEY) ? "" : borrower;
@@ -112,7 +118,9 @@ public record SchemaFile(
 
     /** For the version after one whose columns were these. */
     public SchemaFile keepingOrder(List<String> names) {
-        return columns.isEmpty() ? new SchemaFile(columns, skip, notAmounts, rare, names, format, borrower) : this;
+        return columns.isEmpty()
+                ? new SchemaFile(columns, skip, notAmounts, fills, rare, names, format, borrower)
+                : this;
     }
 
     /** What a folder says of a dataset, with the fallback's in place of any file that it lacks. */
@@ -150,7 +158,7 @@ public record SchemaFile(
     /** Writes the files that {@link #in} reads, and returns them. */
     public List<Path> saveIn(Path folder, String dataset) throws IOException {
         List<Path> written = new ArrayList<>();
-        if (!columns.isEmpty() || !skip.isEmpty() || !notAmounts.isEmpty() || !borrower.isEmpty()) {
+        if (!columns.isEmpty() || !skip.isEmpty() || !notAmounts.isEmpty() || !fills.isEmpty() || !borrower.isEmpty()) {
             written.add(Files.write(
                     folder.resolve(dataset + SHARED),
                     withRare(Map.of()).withFormat(Format.NONE).json()));
@@ -202,7 +210,7 @@ public record SchemaFile(
     }
 
     SchemaFile withRare(Map<String, Set<String>> values) {
-        return new SchemaFile(columns, skip, notAmounts, values, usualOrder, format, borrower);
+        return new SchemaFile(columns, skip, notAmounts, fills, values, usualOrder, format, borrower);
     }
 
     /** Forgets these rare values, but for {@link #ANY} and those like NA, which say how to read a file and are no borrower's own. */
@@ -220,15 +228,16 @@ public record SchemaFile(
     }
 
     public SchemaFile withFormat(Format own) {
-        return new SchemaFile(columns, skip, notAmounts, rare, usualOrder, own, borrower);
+        return new SchemaFile(columns, skip, notAmounts, fills, rare, usualOrder, own, borrower);
     }
 
-    public SchemaFile withNotAmounts(List<String> names) {
-        return new SchemaFile(columns, skip, names, rare, usualOrder, format, borrower);
+    /** For a draft: with what an owner has written that no rows can tell. */
+    public SchemaFile withChoicesOf(SchemaFile own) {
+        return new SchemaFile(columns, skip, own.notAmounts, own.fills, rare, usualOrder, format, borrower);
     }
 
     public SchemaFile withBorrower(String column) {
-        return new SchemaFile(columns, skip, notAmounts, rare, usualOrder, format, column);
+        return new SchemaFile(columns, skip, notAmounts, fills, rare, usualOrder, format, column);
     }
 
     /** As these columns spell them. */
@@ -238,6 +247,16 @@ public record SchemaFile(
                         names,
                         "\"not_amounts\" in <dataset>" + SHARED)
                 .keySet();
+    }
+
+    void requireFillsAmong(Schema schema) throws ImportException {
+        requireAll(
+                List.copyOf(fills.keySet()),
+                schema.columns().stream()
+                        .filter(column -> column.kind() == Column.Kind.NUMBER)
+                        .map(Column::name)
+                        .toList(),
+                "'%s' under 'fills' is no column of numbers in the schema");
     }
 
     public SchemaFile withDecimalComma() {

@@ -46,7 +46,7 @@ public final class SchemaCommand extends Subcommand {
                         _ -> own.format(),
                         Math.max(threshold, SitePolicy.LEAST_THRESHOLD))
                 .get(file)
-                .withNotAmounts(own.notAmounts());
+                .withChoicesOf(own);
         List<Path> written = draft.saveIn(folder, dataset);
 
         out().println("Wrote " + written.getFirst() + ". Review it, and agree on one schema with the other sites.");

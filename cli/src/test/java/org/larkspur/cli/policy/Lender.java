@@ -66,6 +66,7 @@ final class Lender implements AutoCloseable {
     private final Evaluator evaluator;
     private final PartRule rule;
     private SortedMap<Long, Loan> book;
+    private String fills = "";
 
     Lender(Path root, int threshold, String segments, SortedMap<Long, Loan> book) throws IOException {
         this.name = new SiteId(root.getFileName().toString());
@@ -92,7 +93,8 @@ final class Lender implements AutoCloseable {
                         true),
                 export(book));
         this.evaluator = new Evaluator(1, 1 << 26, root.resolve("spill"));
-        this.rule = new PartRule(evaluator, new PolicyChecks(evaluator.workMemory()), CertificateFiles.in(store));
+        this.rule = new PartRule(
+                evaluator, new PolicyChecks(evaluator.workMemory()), CertificateFiles.in(store), store::fillsOf);
     }
 
     Holding holding() {
@@ -110,6 +112,11 @@ final class Lender implements AutoCloseable {
         } catch (ImportException heldBack) {
             assertThat(heldBack).hasMessageContaining("TOO_FEW_ROWS");
         }
+    }
+
+    void declareFills(String entries) throws IOException {
+        fills = entries;
+        store.publishAndReport(export(book), DroppedRows.ALLOW);
     }
 
     List<Answer> answer(List<Fragment> fragments, JobScript script, String call) {
@@ -235,8 +242,8 @@ final class Lender implements AutoCloseable {
         Files.writeString(folder.resolve("loans.schema.json"), """
                 {"columns": [{"name": "income", "kind": "number"}, {"name": "debt", "kind": "number"},
                   {"name": "home", "kind": "text", "levels": ["%s"]},
-                  {"name": "months", "kind": "number"}, {"name": "bad", "kind": "number"}]}
-                """.formatted(String.join("\", \"", HOMES)));
+                  {"name": "months", "kind": "number"}, {"name": "bad", "kind": "number"}], "fills": {%s}}
+                """.formatted(String.join("\", \"", HOMES), fills));
         return folder;
     }
 

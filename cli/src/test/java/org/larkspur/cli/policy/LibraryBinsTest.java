@@ -15,11 +15,13 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Sha256;
@@ -34,7 +36,6 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.cli.policy.Lender.Loan;
 import org.larkspur.language.Progress;
 import org.larkspur.site.policy.JobScript;
-import org.larkspur.testing.KnownIssue;
 
 class LibraryBinsTest {
     private static final RowExpr LOANS = RowExpr.source(new DatasetName("loans"), 5);
@@ -43,6 +44,7 @@ class LibraryBinsTest {
     private final List<Lender> lenders = new ArrayList<>();
     private IntUnaryOperator home = _ -> random.nextInt(6);
     private IntUnaryOperator months = row -> row % 4 == 0 ? 24 : 60;
+    private IntUnaryOperator wholeDebt;
     private IntPredicate lacksDebt = _ -> false;
     private IntPredicate isBad = _ -> random.nextInt(3) == 0;
 
@@ -173,6 +175,61 @@ class LibraryBinsTest {
         assertThatThrownBy(() -> fill(Map.of(), lenders)).hasMessageContaining("no common fill");
     }
 
+    @Test
+    void theSchemaGivesThemOne() throws IOException {
+        lacksDebt = row -> row == 1;
+        open("north", 3000).declareFills("\"debt\": 750");
+        Lender south = open("south", 1000);
+        assertThatThrownBy(() -> south.declareFills("\"home\": 2")).hasMessageContaining("'home' under 'fills'");
+        south.declareFills("\"debt\": 750");
+
+        assertThat(fill(Map.of(), lenders)).isEqualTo(750);
+        assertThat(fill(Map.of("where", "months >= 36"), List.of(south))).isEqualTo(750);
+    }
+
+    /** Each of the north's values is common, and none of the south's. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lendersOfAnySizeFillAnAgeOrACountAlike(boolean isCount) throws IOException {
+        lacksDebt = row -> row == 1;
+        wholeDebt = row -> isCount ? Integer.numberOfTrailingZeros(row + 1) : 18 + row % 52;
+        open("north", 5200);
+        open("south", 1040);
+
+        assertThat(fill(Map.of("impute", "auto"), lenders)).isEqualTo(isCount ? 0 : 50);
+    }
+
+    /** The sums by bin, weighed by their values, are a sum of the column in which the gaps have the top bin's value. */
+    @Test
+    void aFitDiffersFromTheSumsByBinInMoreThanTheGaps() throws IOException {
+        lacksDebt = row -> row == 1;
+        wholeDebt = row -> 18 + row % 52;
+        Lender north = open("north", 5200);
+
+        Consortium.run("means", Map.of("data", "loans", "columns", "income", "by", "debt", "bins", 1000L), lenders);
+
+        assertThat(north.released.get("income").keySet())
+                .filteredOn(bin -> bin.get(1))
+                .isNotEmpty()
+                .allMatch(bin -> bin.stream().map(wholeDebt).distinct().count() > 2, "has two ages besides the gap");
+    }
+
+    /** min(x, 64) - min(x, 63) marks the rows over 63. The bins mark those and the gaps. */
+    @Test
+    void norDoTwoClipsAtNeighbouringValues() throws IOException {
+        lacksDebt = row -> row == 1;
+        wholeDebt = row -> 18 + row % 52;
+        open("north", 5200);
+
+        List<Double> limits = Stream.of(5, 6)
+                .map(values -> Map.<String, Object>of("data", "loans", "columns", "debt", "winsorize", values / 52.0))
+                .map(args -> output(Consortium.run("prepare", args, lenders), "model_encoding")
+                        .get(0, 2))
+                .toList();
+
+        assertThat(limits.getFirst() - limits.getLast()).isNotEqualTo(1);
+    }
+
     /** The safest level has too few defaults to be counted, and is as small as the riskiest. */
     @ParameterizedTest
     @CsvSource({"50, 11000", "100, 12000"})
@@ -194,7 +251,6 @@ class LibraryBinsTest {
 
     /** The flats of the short loans have enough defaults only together with the boats' one. */
     @Test
-    @KnownIssue(value = "K33: two cohorts' tables pool a level with other neighbours", symptom = "the boats' defaults")
     void theTablesOfTwoCohortsDifferByNoFewDefaultsOfALevel() throws IOException {
         int[][] defaults = {{100, 1, 49}, {100, 0, 100}};
         home = row -> row / 2 % 3;
@@ -217,8 +273,8 @@ class LibraryBinsTest {
     }
 
     private static double fill(Map<String, Object> cohort, List<Lender> named) {
-        Map<String, Object> args = new HashMap<>(cohort);
-        args.putAll(Map.of("data", "loans", "columns", "debt", "impute", "fixed"));
+        Map<String, Object> args = new HashMap<>(Map.of("data", "loans", "columns", "debt", "impute", "fixed"));
+        args.putAll(cohort);
         return output(Consortium.run("prepare", args, named), "model_encoding").get(0, 4);
     }
 
@@ -255,7 +311,9 @@ class LibraryBinsTest {
                         new Loan(
                                 row,
                                 random.nextInt(20_000, 90_000),
-                                lacksDebt.test(row) ? Double.NaN : random.nextDouble(count),
+                                lacksDebt.test(row)
+                                        ? Double.NaN
+                                        : wholeDebt == null ? random.nextDouble(count) : wholeDebt.applyAsInt(row),
                                 home.applyAsInt(row),
                                 months.applyAsInt(row),
                                 isBad.test(row) ? 1 : 0)));

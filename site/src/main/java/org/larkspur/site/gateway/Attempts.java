@@ -106,7 +106,7 @@ final class Attempts {
         this.memory = evaluator.workMemory();
         this.admission = new Admission(memory, evaluator::roomForValues);
         this.claims = new Claims(store);
-        this.partRule = new PartRule(evaluator, new PolicyChecks(memory), CertificateFiles.in(store));
+        this.partRule = new PartRule(evaluator, new PolicyChecks(memory), CertificateFiles.in(store), store::fillsOf);
         this.clock = clock;
     }
 

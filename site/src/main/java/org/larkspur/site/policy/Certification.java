@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,8 @@ final class Certification {
     /** A range with a smaller share of the rows is not divided in a list, though its edges are judged. */
     private static final double FINEST = 1.0 / 96;
 
+    private static final int LONGEST_SCALE = 12;
+
     private final GroupedVariable subject;
     private final Histogram histogram;
     private final CountedClasses classes;
@@ -65,7 +68,13 @@ final class Certification {
     /** @param histogram with the flags of the subject's classes first */
     static CertifiedGroups of(GroupedVariable subject, Histogram histogram) {
         Certification own = new Certification(subject, histogram);
-        return subject.codes().map(own::ofLevels).orElseGet(own::ofNumber);
+        boolean isNested =
+                !own.classes.strict().isEmpty() && own.classes.outcome().isEmpty();
+        Set<IntUnaryOperator> merges =
+                Set.copyOf(isNested ? subject.division().parts().merges() : List.of());
+        return subject.codes()
+                .map(codes -> own.ofLevels(codes, merges, new HashMap<>()))
+                .orElseGet(own::ofNumber);
     }
 
     private CertifiedGroups ofNumber() {
@@ -158,8 +167,8 @@ final class Certification {
     }
 
     /**
-     * The roundest number between the quartiles of the first batch, which no cohort and no append moves. If each value is common it
-     * is the highest, whose bin holds the gaps: beside the bins' sums, any other fill would give the sums over the gaps.
+     * The roundest number in the middle three fifths of the first batch, which no cohort and no append moves, and on which lenders
+     * of any size mostly agree. A short scale keeps its highest value, whose bin holds the gaps, since another fill would cost it a bin.
      */
     private double fillOfNumber() {
         Distribution first =
@@ -170,10 +179,11 @@ final class Certification {
                 .toArray();
         long heaped =
                 Arrays.stream(heaps).mapToLong(cell -> first.in(cell, cell + 1)).sum();
-        if (heaps.length > 0
-                && present - heaped < threshold
-                && Double.isFinite(grid.bounds()[heaps[heaps.length - 1]])) {
-            return grid.bounds()[heaps[heaps.length - 1]];
+        if (heaps.length > 0 && heaps.length <= LONGEST_SCALE && present - heaped < threshold) {
+            int top = heaps[heaps.length - 1];
+            if (first.in(top + 1, grid.gapsCell()) == 0) {
+                return grid.bounds()[top];
+            }
         }
         DoubleStream common =
                 IntStream.range(0, grid.gapsCell()).filter(this::isCommon).mapToDouble(cell -> grid.bounds()[cell]);
@@ -181,25 +191,39 @@ final class Certification {
                 .filter(value -> {
                     int cell = grid.cellOf(value);
                     long below = first.in(0, grid.isOneValue(cell) ? cell : cell + 1);
-                    return present >= 2L * threshold && 4 * first.upTo(value) >= present && 4 * below <= 3 * present;
+                    return present >= 2L * threshold && 5 * first.upTo(value) >= present && 5 * below <= 4 * present;
                 })
                 .findFirst()
                 .orElse(0);
     }
 
-    /** The levels of each pool are moved side by side, so that a group is a run of cells as a bin is. */
-    private CertifiedGroups ofLevels(Codes codes) {
+    /**
+     * The levels of each pool are moved side by side, so that a group is a run of cells as a bin is. A label's groups are unions of
+     * those of every coarser division. If a cohort could pool a level with other neighbours, two tables would give its few defaults.
+     *
+     * @param merges see {@link Parts#merges}
+     * @param coarser the divisions that are done, by the merges that they have left
+     */
+    private CertifiedGroups ofLevels(
+            Codes codes, Set<IntUnaryOperator> merges, Map<Set<IntUnaryOperator>, CertifiedGroups> coarser) {
         List<Pool> pools = new ArrayList<>();
         int[] leader = IntStream.rangeClosed(0, codes.gaps()).toArray();
         for (Layer layer : layers) {
             for (BitSet pool : layer.poolsOf(codes, threshold)) {
-                Set<Integer> joined =
-                        pool.stream().mapToObj(code -> leader[code]).collect(Collectors.toSet());
-                if (joined.size() > 1) {
-                    int lowest = Collections.min(joined);
-                    Arrays.setAll(leader, code -> joined.contains(leader[code]) ? lowest : leader[code]);
+                if (join(pool.stream(), leader)) {
                     pools.add(new Pool(pool.stream().boxed().toList(), layer.place()));
                 }
+            }
+        }
+        for (IntUnaryOperator merge : merges) {
+            Set<IntUnaryOperator> left = new HashSet<>(merges);
+            left.remove(merge);
+            if (!coarser.containsKey(left)) {
+                coarser.put(
+                        left, new Certification(subject, histogram.withParts(merge)).ofLevels(codes, left, coarser));
+            }
+            for (CertifiedGroup group : coarser.get(left).groups()) {
+                join(group.pieces().stream().mapToInt(own -> own.isGaps() ? codes.gaps() : (int) own.high()), leader);
             }
         }
         int[] order = IntStream.rangeClosed(codes.first(), codes.gaps())
@@ -228,6 +252,16 @@ final class Certification {
                         .mapToObj(at -> order[at] == codes.gaps() ? GroupPiece.gaps(0) : GroupPiece.value(0, order[at]))
                         .toList());
         return certified(groups, made, () -> 0, List.of(), pools);
+    }
+
+    /** Gives these codes and their companions one leader. False if they had one already. */
+    private static boolean join(IntStream codes, int[] leader) {
+        Set<Integer> joined = codes.mapToObj(code -> leader[code]).collect(Collectors.toSet());
+        if (joined.size() > 1) {
+            int lowest = Collections.min(joined);
+            Arrays.setAll(leader, code -> joined.contains(leader[code]) ? lowest : leader[code]);
+        }
+        return joined.size() > 1;
     }
 
     private List<CertifiedGroup> groupsBetween(

@@ -1,6 +1,7 @@
 package org.larkspur.site.policy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -25,6 +26,7 @@ import org.larkspur.algebra.groups.GroupList;
 import org.larkspur.algebra.groups.GroupPiece;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.policy.PartJudge.Purpose;
+import org.larkspur.site.store.Snapshot;
 
 /** Answers {@link Fragment.Groups} from the certified groups. Under approvals it first joins those that a sum would be refused for. */
 final class GroupLists {
@@ -54,9 +56,11 @@ final class GroupLists {
     private final CheckedRows site;
     private final PartJudge judge;
     private final OutcomeCounts outcomes;
+    private final Fills fills;
     private final boolean isGuarded;
 
-    GroupLists(CheckedRows site, PartJudge judge, OutcomeCounts outcomes, boolean isGuarded) {
+    GroupLists(CheckedRows site, PartJudge judge, OutcomeCounts outcomes, Fills fills, boolean isGuarded) {
+        this.fills = fills;
         this.site = site;
         this.judge = judge;
         this.outcomes = outcomes;
@@ -111,17 +115,38 @@ final class GroupLists {
         for (int col = 0; col < cols; col++) {
             CertifiedGroups own = certified.get(col);
             List<CertifiedGroup> groups = lists.get(col).groups;
+            Gaps gaps = fewGaps.contains(col) ? Gaps.FEW : own.gaps();
+            double fill = gaps == Gaps.FEW ? fillOf(subjects.get(col), own) : Double.NaN;
+            if (isGuarded && gaps == Gaps.FEW && !lists.get(col).areLevels() && showsGaps(groups, fill)) {
+                joinWhere(groups, at -> at == groups.size() - 1, false);
+            }
             groups.forEach(group -> rows.add(group.rows()));
             List<GroupPiece> pieces = IntStream.range(0, groups.size())
                     .boxed()
                     .flatMap(at -> groups.get(at).pieces().stream().map(piece -> piece.in(at)))
                     .toList();
-            Gaps gaps = fewGaps.contains(col) ? Gaps.FEW : own.gaps();
-            double fill = gaps == Gaps.FEW ? own.fill() : Double.NaN;
             columns.add(new ColumnGroups(pieces, gaps, fill, own.summable() && summable.get(col)));
         }
         return Optional.of(
                 new Ruling.Listed(asked, new GroupList(columns), rows.build().min()));
+    }
+
+    private double fillOf(GroupedVariable subject, CertifiedGroups certified) {
+        Snapshot snapshot = site.snapshot();
+        return StoredColumn.of(subject.variable())
+                .map(column -> fills.of(snapshot.version(), column.dataset())
+                        .get(column.declarationIn(snapshot).name()))
+                .orElse(certified.fill());
+    }
+
+    /**
+     * Bins of one value each give any sum of the column as if its gaps had the highest, whose bin they share. A fit with another fill
+     * differs from that by the gaps alone.
+     */
+    private static boolean showsGaps(List<CertifiedGroup> bins, double fill) {
+        double[] modes =
+                bins.stream().mapToDouble(bin -> bin.pieces().getFirst().mode()).toArray();
+        return modes.length > 1 && Arrays.stream(modes).noneMatch(Double::isNaN) && modes[modes.length - 1] != fill;
     }
 
     private GroupedVariable subjectOf(RecipeColumn column, Fragment.Groups asked) {

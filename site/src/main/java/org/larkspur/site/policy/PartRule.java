@@ -39,8 +39,10 @@ public final class PartRule {
     private final Evaluator evaluator;
     private final PolicyChecks checks;
     private final Certifier certifier;
+    private final Fills fills;
 
-    public PartRule(Evaluator evaluator, PolicyChecks checks, CertificateFiles files) {
+    public PartRule(Evaluator evaluator, PolicyChecks checks, CertificateFiles files, Fills fills) {
+        this.fills = fills;
         this.evaluator = evaluator;
         this.checks = checks;
         this.certifier = new Certifier(evaluator.passes(), checks, files);
@@ -65,6 +67,6 @@ public final class PartRule {
                 && step.work.fragments().stream().noneMatch(Fragment.Groups.class::isInstance)) {
             return scan.apply(step.work);
         }
-        return new StepChecks(step, evaluator, checks, certifier).run(scan);
+        return new StepChecks(step, evaluator, checks, certifier, fills).run(scan);
     }
 }

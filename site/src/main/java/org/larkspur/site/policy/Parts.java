@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
@@ -133,6 +134,18 @@ record Parts(SortedMap<StoredColumn, List<Double>> starts, List<RowExpr> folds) 
     /** The part that differs from this one at most in that column, where it has the first segment. */
     int inFirstSegment(int part, StoredColumn column) {
         return part - segmentOf(part, column) * strideOf(column);
+    }
+
+    /** For each column and each set of folds, a way to give one number to the parts that differ only in it. */
+    List<IntUnaryOperator> merges() {
+        List<IntUnaryOperator> merges = new ArrayList<>();
+        starts.keySet().forEach(column -> merges.add(part -> inFirstSegment(part, column)));
+        for (int at = 0; at < folds.size(); at++) {
+            int stride = new Parts(starts, folds.subList(at + 1, folds.size())).foldCombinations();
+            int count = countOf(folds.get(at));
+            merges.add(part -> part - part / stride % count * stride);
+        }
+        return merges;
     }
 
     /** @param coarser has the same folds, and some of the columns */

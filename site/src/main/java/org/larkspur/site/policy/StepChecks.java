@@ -50,6 +50,7 @@ final class StepChecks {
     private final Evaluator evaluator;
     private final PolicyChecks checks;
     private final Certifier certifier;
+    private final Fills fills;
     private final boolean isGuarded;
     private final Screen screen;
     private final Segments segments;
@@ -58,7 +59,8 @@ final class StepChecks {
     /** By their positions in the step, and without their kept values. */
     private final SortedMap<Integer, Fragment> judged = new TreeMap<>();
 
-    StepChecks(PartRule.Step step, Evaluator evaluator, PolicyChecks checks, Certifier certifier) {
+    StepChecks(PartRule.Step step, Evaluator evaluator, PolicyChecks checks, Certifier certifier, Fills fills) {
+        this.fills = fills;
         this.step = step;
         this.evaluator = evaluator;
         this.checks = checks;
@@ -167,7 +169,7 @@ final class StepChecks {
         }
         PartJudge judge = new PartJudge(site);
         OutcomeCounts outcomes = new OutcomeCounts(site);
-        GroupLists lists = new GroupLists(site, judge, outcomes, isGuarded);
+        GroupLists lists = new GroupLists(site, judge, outcomes, fills, isGuarded);
         Map<Integer, Ruling> found = new HashMap<>();
         SortedMap<Integer, Fragment> sums = new TreeMap<>();
         open.forEach((i, fragment) -> {

@@ -2,6 +2,7 @@ package org.larkspur.site.store;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
+import org.larkspur.ingest.SchemaFile;
 import org.larkspur.ingest.SourceFiles;
 import org.larkspur.ingest.StrayFiles;
 import org.larkspur.protocol.codec.NumberedVersion;
@@ -232,6 +234,22 @@ public final class SiteStore implements AutoCloseable {
         }
         return Fingerprints.digest(
                 archive.fingerprints(segments), firstRow, rows, new KeyTally(settings.keyDigestSecret()));
+    }
+
+    /** Those that a pinned version's schema declares. */
+    public Map<String, Double> fillsOf(DataVersion version, DatasetName dataset) {
+        Optional<Part> part = versions.publications().stream()
+                .filter(publication -> publication.version().equals(version.whole()))
+                .flatMap(publication -> publication.part(dataset).stream())
+                .findAny();
+        try {
+            return part.isEmpty()
+                    ? Map.of()
+                    : SchemaFile.read(archive.schema(part.get().schema()), SchemaFile.NONE)
+                            .fills();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A restart forgets the pins, so old versions are kept for a while. This says that all the pins are back. */

@@ -1,7 +1,9 @@
 package org.larkspur.site.survey;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 
 /**
  * One column's rows in each cell of its grid.
@@ -16,6 +18,18 @@ public record Histogram(Grid grid, int flags, Map<Stratum, long[]> counts) {
      * @param hides a bit for each rewritten dataset whose changes they hide
      */
     public record Stratum(int part, long batch, int hides) {}
+
+    /** With its parts numbered anew. Those that get one number are added up. */
+    public Histogram withParts(IntUnaryOperator number) {
+        Map<Stratum, long[]> merged = new HashMap<>();
+        counts.forEach((stratum, own) -> {
+            long[] sum = merged.computeIfAbsent(
+                    new Stratum(number.applyAsInt(stratum.part), stratum.batch, stratum.hides),
+                    _ -> new long[own.length]);
+            Arrays.setAll(sum, cell -> sum[cell] + own[cell]);
+        });
+        return new Histogram(grid, flags, merged);
+    }
 
     /** With the rows of these cells in its first cells, and no others. */
     public Histogram withCells(int[] taken) {

@@ -90,7 +90,8 @@ final class GuardedSite implements AutoCloseable {
     }
 
     void forgetAllButTheDisk() {
-        rule = new PartRule(evaluator, new PolicyChecks(evaluator.workMemory()), CertificateFiles.in(store));
+        rule = new PartRule(
+                evaluator, new PolicyChecks(evaluator.workMemory()), CertificateFiles.in(store), store::fillsOf);
     }
 
     Path certified() {

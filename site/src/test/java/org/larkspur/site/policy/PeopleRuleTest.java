@@ -147,7 +147,11 @@ class PeopleRuleTest {
                     work,
                     0,
                     false);
-            return new PartRule(evaluator, new PolicyChecks(evaluator.workMemory()), CertificateFiles.in(store))
+            return new PartRule(
+                            evaluator,
+                            new PolicyChecks(evaluator.workMemory()),
+                            CertificateFiles.in(store),
+                            store::fillsOf)
                     .answer(step, admitted -> evaluator.evaluate(step.attempt(), step.analyst(), rows, 50, admitted))
                     .join()
                     .getFirst()

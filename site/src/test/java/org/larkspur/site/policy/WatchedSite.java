@@ -63,7 +63,10 @@ final class WatchedSite implements AutoCloseable {
         idle = new Evaluator(1, 1 << 20, root.resolve("idle"));
         memory = idle.workMemory();
         rule = new PartRule(
-                idle, new PolicyChecks(memory), new CertificateFiles(root.resolve("certified"), snapshot::version));
+                idle,
+                new PolicyChecks(memory),
+                new CertificateFiles(root.resolve("certified"), snapshot::version),
+                (_, _) -> Map.of());
     }
 
     Passes passes() {
