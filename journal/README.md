@@ -1059,3 +1059,4 @@ One entry for each bug, under its id.
 - [6803](6803-the-planner-knows-the-widest-table.md) The planner knows the widest table
 - [7600](7600-the-catalog-shows-what-the-ledger-has.md) The catalog shows what the ledger has
 - [7300](7300-runs-are-compared-by-place.md) The runs' aggregates are compared by their place in the script
+- [7400](7400-one-fill-and-nested-levels.md) One fill for all lenders, and levels that nest between cohorts
