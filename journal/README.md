@@ -1060,3 +1060,4 @@ One entry for each bug, under its id.
 - [7800](7800-a-models-review.md) A model's review, without a new guard
 - [7600](7600-the-catalog-shows-what-the-ledger-has.md) The catalog shows what the ledger has
 - [7300](7300-runs-are-compared-by-place.md) The runs' aggregates are compared by their place in the script
+- [7400](7400-one-fill-and-nested-levels.md) One fill for all lenders, and levels that nest between cohorts
