@@ -28,6 +28,7 @@ def _loans() -> pd.DataFrame:
     loans[ITEMS] = random.gamma(2, 300, (ROWS, len(ITEMS))).round(2)
     loans[["assets", "stock"]] = (7e7 * np.exp(random.normal(size=(ROWS, 2)) / 2)).round(2)
     loans[["low", "middle", "high"]] = np.eye(3)[random.choice(3, ROWS, p=[0.2, 0.3, 0.5])]
+    whole = loans.assets.round() + net
     return loans.assign(
         **{f"off{digits}": gross + y / 10**digits for digits in OFFSETS},
         term=random.choice(["long", "short"], ROWS),
@@ -37,6 +38,9 @@ def _loans() -> pd.DataFrame:
         nudged=np.where(y == 1, np.nextafter(gross, np.inf), gross),
         opened=1.7e9 + 1e6 * x,
         closed=1.7e9 + 1e6 * x + y * 2.0**-22,
+        faint=np.nextafter(loans.assets, np.where(random.random(ROWS) < 0.47 + 0.06 * y, np.inf, 0)),
+        seldom=np.nextafter(whole, np.where(y * (row < 60) == 1, np.inf, whole)),
+        whole_assets=loans.assets.round(),
         one=1,
         twice=2 * net,
         monthly=gross / 12,
@@ -92,13 +96,6 @@ def test_a_total_that_is_a_little_off_is_solved_as_it_stands_or_refused(client, 
     assert_ridge_is_exact(client, columns, "t", tolerance=1e-4)
 
 
-@pytest.mark.parametrize("kind", [Ridge, LogisticRegression])
-@pytest.mark.parametrize("columns", [["opened", "closed"], ["nudged", "net", "interest"]], ids=["times", "a total"])
-def test_a_last_place_that_tells_of_the_label_is_not_taken_for_rounding(client, kind, columns):
-    with pytest.raises(errors.NumericallyUnstable):
-        kind(client=client).fit("loans", "y", columns)
-
-
 @BOTH_METHODS
 def test_a_large_intercept_does_not_hide_the_error_of_the_slopes(client, weight):
     with suppress(errors.NumericallyUnstable):
@@ -131,34 +128,61 @@ RELATIONS = {
 }
 """Each column follows from those multiples of others, and a constant."""
 
+LAST_PLACES = {
+    "closed": {"opened": 1},
+    "nudged": {"net": 1, "interest": 1},
+    "faint": {"assets": 1},
+}
+"""These differ from them by a last place that tells of the label."""
+
+IN_CENTS = {"gross", "wealth"}
+
+
+def assert_follows(model, column, multiples):
+    """The reference fits the other columns and, in place of this one, what exact arithmetic leaves of it."""
+    others, present = [*multiples, "z"], LOANS[column].notna()
+    cells = LOANS.loc[present, [column, *multiples]].to_numpy()
+    cells = np.vectorize(lambda cell: Fraction(str(cell) if column in IN_CENTS else cell), otypes=[object])(cells)
+    left = cells[:, 0] - cells[:, 1:] @ [Fraction(multiple) for multiple in multiples.values()]
+    rows = LOANS[[*others, "one"]].assign(left=pd.Series(left - left.mean(), LOANS.index[present], dtype=float))
+    design = (rows - rows.mean()).fillna(0).assign(one=1).to_numpy()
+
+    to_slopes = np.eye(len(others) + 1, len(others) + 2, k=-1)
+    to_slopes[:, -1] = [1, *(-multiple for multiple in multiples.values()), 0]
+    penalty, w, ridge = to_slopes.T @ to_slopes, np.zeros(len(others) + 2), isinstance(model, Ridge)
+    for _ in range(12):
+        mean = design @ w if ridge else expit(design @ w)
+        curvature = LOANS.one.to_numpy() if ridge else mean * (1 - mean)
+        w += np.linalg.solve(design.T * curvature @ design + penalty, design.T @ (LOANS.y - mean) - penalty @ w)
+    model.fit("loans", "y", [column, *others])
+    assert norm(model.coef_ - to_slopes @ w) < 1e-9 * norm(model.coef_)
+
 
 @pytest.mark.parametrize("kind", [Ridge, LogisticRegression])
-@pytest.mark.parametrize("column", RELATIONS)
-def test_columns_that_depend_exactly_share_their_slopes(client, kind, column):
-    others = [*RELATIONS[column], "z"]
-    model = kind(client=client).fit("loans", "y", [column, *others])
-
-    # The reference leaves the column out, and gives the others the penalty of the shortest slopes with the same scores.
-    multiples = np.array([*RELATIONS[column].values(), 0])
-    spread = np.vstack([multiples, np.eye(len(others))])
-    shortest = np.linalg.pinv(spread.T)
-    design, penalty = LOANS[[*others, "one"]].to_numpy(dtype=float), np.pad(shortest.T @ shortest, (0, 1))
-    w = np.zeros(len(penalty))
-    for _ in range(12):
-        mean = design @ w if kind is Ridge else expit(design @ w)
-        curvature = LOANS.one.to_numpy() if kind is Ridge else mean * (1 - mean)
-        w += np.linalg.solve(design.T * curvature @ design + penalty, design.T @ (LOANS.y - mean) - penalty @ w)
-    assert norm(model.coef_ - shortest @ w[:-1]) < 1e-9 * norm(model.coef_)
+@pytest.mark.parametrize("column", RELATIONS | LAST_PLACES)
+def test_columns_that_depend_have_the_slopes_of_exact_arithmetic(client, kind, column):
+    assert_follows(kind(client=client), column, (RELATIONS | LAST_PLACES)[column])
 
 
-@pytest.mark.parametrize(
-    "columns",
-    [["some_gross", "some_net", "some_interest"], ["part_sum", "part_net", "part_interest"]],
-    ids=["in cents", "computed, with gaps that tell of the label"],
-)
-def test_a_total_that_is_missing_with_its_parts_can_be_cross_validated(client, columns):
+@pytest.mark.parametrize("kind", [Ridge, LogisticRegression])
+def test_last_places_that_a_site_will_not_sum_are_not_left_out(client, kind):
+    with suppress(errors.NumericallyUnstable):
+        assert_follows(kind(client=client), "seldom", {"whole_assets": 1, "net": 1})
+
+
+def test_a_total_in_cents_that_is_missing_with_its_parts_can_be_cross_validated(client):
     """Each fold's job fills the gaps with means of its own, which are rounded."""
+    columns = ["some_gross", "some_net", "some_interest"]
     found = larkspur.cross_validate(LogisticRegression(impute="mean", client=client), "loans", "y", columns, cv=5)
     for model in found.estimators:
         total, *parts = model.summary().coefficient[columns]
         assert total == pytest.approx(sum(parts), rel=1e-9, abs=0)
+
+
+def test_so_can_a_computed_total_whose_gaps_tell_of_the_label(client):
+    model, columns = LogisticRegression(impute="mean", client=client), ["part_sum", "part_net", "part_interest"]
+    found = larkspur.cross_validate(model, "loans", "y", columns, cv=5)
+    for fold, fitted in enumerate(found.estimators, 1):
+        model.fit("loans", "y", columns, where=f"fold(5, 0) != {fold}")
+        assert norm(fitted.coef_ - model.coef_) < 1e-9 * norm(model.coef_)
+    assert_follows(model, "part_sum", {"part_net": 1, "part_interest": 1})
