@@ -1061,3 +1061,4 @@ One entry for each bug, under its id.
 - [7600](7600-the-catalog-shows-what-the-ledger-has.md) The catalog shows what the ledger has
 - [7300](7300-runs-are-compared-by-place.md) The runs' aggregates are compared by their place in the script
 - [7400](7400-one-fill-and-nested-levels.md) One fill for all lenders, and levels that nest between cohorts
+- [7200](7200-K19-fit-the-remainder.md) K19: fit the remainder, and guess nothing
