@@ -1,11 +1,9 @@
 package org.larkspur.cli.main;
 
-import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.larkspur.cli.Installation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -21,17 +19,14 @@ final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        boolean fitsLogits = arguments.indexOf("logit") == 0;
-        List<String> command = new ArrayList<>(
-                List.of(Python.withSciPy(), "-m", "verification.benchmarks." + (fitsLogits ? "logit" : "burst")));
-        command.addAll(arguments.subList(fitsLogits ? 1 : 0, arguments.size()));
-        ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
-        builder.environment()
-                .merge(
-                        "PYTHONPATH",
-                        Installation.home().toString(),
-                        (theirs, ours) -> ours + File.pathSeparator + theirs);
-        Process benchmark = builder.start();
+        ProcessBuilder module = arguments.indexOf("logit") == 0
+                ? Python.module(
+                        "numpy, scipy, pandas",
+                        "",
+                        "verification.benchmarks.logit",
+                        arguments.subList(1, arguments.size()))
+                : Python.module("numpy, scipy", "", "verification.benchmarks.burst", arguments);
+        Process benchmark = module.inheritIO().start();
         Runtime.getRuntime().addShutdownHook(new Thread(benchmark::destroy));
         return benchmark.waitFor();
     }
