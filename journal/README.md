@@ -1062,3 +1062,5 @@ One entry for each bug, under its id.
 - [7300](7300-runs-are-compared-by-place.md) The runs' aggregates are compared by their place in the script
 - [7400](7400-one-fill-and-nested-levels.md) One fill for all lenders, and levels that nest between cohorts
 - [7200](7200-K19-fit-the-remainder.md) K19: fit the remainder, and guess nothing
+- [7500](7500-J3-J6-a-graded-count-in-each-pass.md) A graded secret count in each pass (J3, J6)
+- [7501](7501-weights-and-a-hessian-by-one-multiplication.md) Weights and a Hessian, by one shared multiplication
