@@ -91,7 +91,7 @@ def measure(cluster: Cluster, data: LoanData, shape: str, book: str) -> bool:
     stats = model.result_.stats
     print(
         f"{shape}: {seconds:.1f} s, which is {seconds / wire:.2f} times the {wire:.1f} s of {carried[busiest] / 1e6:.0f} MB at {busiest}\n"
-        f"  {model.n_iter_[0]} passes, {'no ' * int(np.isnan(model.intercept_stderr_[0]))}standard errors, error {error:.1e}\n"
+        f"  {np.sum(model.n_iter_)} passes, {'no ' * int(np.isnan(model.intercept_stderr_).all())}standard errors, error {error:.1e}\n"
         f"  the coordinator received {stats['bytes_from_sites'] / 1e6:.2f} MB for the fit, and sent {stats['bytes_to_sites'] / 1e6:.2f} MB\n"
         f"  two short jobs took {np.median(alone):.2f} s alone, and beside it {np.median(beside):.2f} s, at worst {max(beside):.2f} s",
         flush=True,
