@@ -44,6 +44,11 @@ It is made of existing jobs, so that each figure has the meaning and the refusal
 - **A product** is held to the rules of a ratio, for both factors.
 - **An intercept for each lender was not built.** It states each lender's own default rate, which `least_lenders` exists to keep from a job, so it needs the owners' word and cannot come without a policy edit.
 
+## Asking once
+
+A site stops at its first objection, and a job at its first site. `check` could have had the policies announced and judged them in Python, which would be a second copy of the rules.
+It sends each part of the call as a job of its own instead, side by side. A refusal already names all the sites that give it.
+
 ## Scoring at the site
 
 The command pipes the stored rows to the Python client. A scorer in Java would be the fourth copy of the encoders, after DML, NumPy and SQL. The price is Python on the site's machine.

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _able, errors, evidence, stability, summaries, validation
+from . import _able, errors, evidence, permissions, stability, summaries, validation
 from ._coordinators import Coordinators, trusting, urls_in
 from ._lenders import Choice, SomeSites
 from ._sign_in import SignIn
@@ -61,6 +61,7 @@ class Client:
     A script is DML text, or the path of a .dml file. `args` says what each `$name` in it stands for.
     """
 
+    check = permissions.check
     count = summaries.count
     describe = summaries.describe
     usable = summaries.usable

@@ -224,5 +224,19 @@ def test_a_grid_from_logspace_is_rounded_and_says_so(client):
     assert list(search.cv_results_["param_C"]) == [0.0001, 0.0005, 0.002, 0.01]
 
 
+def test_one_check_lists_all_that_a_fit_lacks_and_its_lines_are_enough(cluster, client):
+    call = {"label": "bad", "columns": ["rate", "min(age, 40)", "log(income)"], "sample_weight": "amount"}
+    call["where"] = 'term == "long" and age >= 40 and fold(2, 99) == 1'
+    found = client.check("loans", **call)
+    assert not found and [one.sites for one in found.obstacles] == [list(BOOKS)] * 4
+    addition = {"derived": {"loans": ["min(age, 40)"]}, "weights": {"loans": ["amount"]}, "segments": {"loans": {"age": ["40"]}}}
+    assert found.additions == dict.fromkeys(BOOKS, addition | {"fold_seeds": [99]})
+    assert '"fold_seeds": [99]' in repr(found) and repr(client.check("loans", "bad", COLUMNS, where=EARLY)) == "No site objects."
+    for lender, own in found.additions.items():
+        file = cluster.folder / "nodes" / lender / "policy.json"
+        file.write_text(json.dumps(json.loads(file.read_text()) | own | {"segments": {"loans": {"term": [], "age": ["40"]}}}))
+    eventually(lambda: client.check("loans", **call), 120, "the sites to read their policies")
+
+
 def test_the_client_has_the_version_of_its_package():
     assert larkspur.__version__ == tomllib.loads((ROOT / "python/pyproject.toml").read_text())["project"]["version"]
