@@ -1,7 +1,6 @@
 package org.larkspur.gate;
 
 import java.util.Arrays;
-import org.larkspur.kernels.scan.ColumnTotals;
 import org.larkspur.kernels.scan.CompensatedColumnSums;
 import org.larkspur.kernels.scan.MagnitudeSums;
 import org.larkspur.kernels.scan.PanelRows;
@@ -107,12 +106,6 @@ public final class StackedEvidence {
             lost = lost == null ? new double[batch.length] : lost;
             CompensatedColumnSums.add(
                     panel, tileRows, firstCol, endCol, columns.split().coarse(), batch, lost);
-        }
-
-        /** Likewise, for a tile that has been added up already. No column may be shifted. */
-        public void addCompensated(ColumnTotals tile) {
-            lost = lost == null ? new double[batch.length] : lost;
-            tile.addTo(batch, lost);
         }
 
         /** Call it once, after the last tile. Partial sums finish one after another. */

@@ -66,6 +66,10 @@ final class SiteMetrics {
                 "Wide tables of computed columns that a job summed by itself",
                 site -> site.evaluator().slowPaths().unsharedTables());
         counter(
+                "slow.sums",
+                "Wide sums of computed columns that needed a pass beside the shared summaries",
+                site -> site.evaluator().slowPaths().unprovedSums());
+        counter(
                 "boundary.lines",
                 "Lines in the boundary log",
                 site -> site.log().head().seq());

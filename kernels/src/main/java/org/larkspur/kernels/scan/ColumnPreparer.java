@@ -24,7 +24,7 @@ public final class ColumnPreparer {
     /** So many rows are taken with a vector's numbers in registers. */
     private static final int ROWS_AT_ONCE = 48;
 
-    private static final long GAP_BITS = Double.doubleToRawLongBits(GAP);
+    static final long GAP_BITS = Double.doubleToRawLongBits(GAP);
     private static final int LOW = 0;
     private static final int HIGH = LANES;
     private static final int FILL = 2 * LANES;
@@ -39,6 +39,7 @@ public final class ColumnPreparer {
     private final VectorShuffle<Double>[] orders;
     private final double[] numbers;
     private final int[] positions;
+    private final List<PreparedColumn> columns;
 
     /** For each column, where its numbers begin. */
     private final int[] numbersAt;
@@ -49,7 +50,6 @@ public final class ColumnPreparer {
     private final boolean floors;
 
     private final boolean caps;
-    private final boolean moves;
 
     /**
      * @param positions for each column, the panel's. They are quickest in rising order
@@ -58,11 +58,11 @@ public final class ColumnPreparer {
     @SuppressWarnings("unchecked")
     public ColumnPreparer(int[] positions, List<PreparedColumn> columns, int first) {
         this.positions = positions;
+        this.columns = columns;
         numbersAt = new int[positions.length];
         this.first = first;
         floors = columns.stream().anyMatch(column -> column.low() > Double.NEGATIVE_INFINITY);
         caps = columns.stream().anyMatch(column -> column.high() < Double.POSITIVE_INFINITY);
-        moves = columns.stream().anyMatch(column -> column.shift() != 0 || column.scale() != 1);
         int[] firsts = firstsOfVectors(positions);
         starts = new int[firsts.length - 1];
         places = new int[starts.length];
@@ -141,6 +141,19 @@ public final class ColumnPreparer {
         }
     }
 
+    /** Read it only. */
+    public int[] positions() {
+        return positions;
+    }
+
+    public List<PreparedColumn> columns() {
+        return columns;
+    }
+
+    public int first() {
+        return first;
+    }
+
     /** The place after its last column's. */
     public int end() {
         return first + positions.length;
@@ -154,64 +167,6 @@ public final class ColumnPreparer {
                 ? numbers[at + FILL]
                 : Math.min(Math.max(x, numbers[at + LOW]), numbers[at + HIGH]);
         return (bounded - numbers[at + SHIFT]) * numbers[at + SCALE];
-    }
-
-    /** Sets the totals at its places to those of the listed rows' cells, or of their squares. */
-    public void total(RowPanel curves, int[] rows, int count, boolean squared, ColumnTotals out) {
-        for (int vector = 0; vector < starts.length; vector++) {
-            total(curves, rows, count, vector, squared, out);
-        }
-    }
-
-    private void total(RowPanel curves, int[] rows, int count, int vector, boolean squared, ColumnTotals out) {
-        DoubleVector low = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + LOW);
-        DoubleVector high = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + HIGH);
-        DoubleVector fill = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + FILL);
-        DoubleVector shift = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SHIFT);
-        DoubleVector scale = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SCALE);
-        DoubleVector zero = DoubleVector.zero(SPECIES);
-        DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
-        DoubleVector floor = DoubleVector.broadcast(SPECIES, Lanes.FAINT);
-        DoubleVector least = DoubleVector.broadcast(SPECIES, Double.POSITIVE_INFINITY);
-        DoubleVector greatest = DoubleVector.broadcast(SPECIES, Double.NEGATIVE_INFINITY);
-        DoubleVector sum = zero;
-        DoubleVector lost = zero;
-        DoubleVector zeros = zero;
-        DoubleVector faint = zero;
-        VectorShuffle<Double> order = orders[vector];
-        MemorySegment cells = curves.cells();
-        int start = starts[vector];
-        for (int i = 0; i < count; i++) {
-            DoubleVector x = Lanes.load(cells, curves.offsetOf(rows[i]), start).rearrange(order);
-            if (floors) {
-                x = x.blend(low, x.lt(low));
-            }
-            if (caps) {
-                x = x.blend(high, high.lt(x));
-            }
-            x = x.blend(fill, x.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES));
-            if (moves) {
-                x = x.sub(shift).mul(scale);
-            }
-            if (squared) {
-                x = x.mul(x);
-            }
-            DoubleVector after = sum.add(x);
-            DoubleVector taken = after.sub(sum);
-            lost = lost.add(sum.sub(after.sub(taken)).add(x.sub(taken)));
-            sum = after;
-            least = least.blend(x, x.lt(least));
-            greatest = greatest.blend(x, greatest.lt(x));
-            zeros = zeros.add(one, x.eq(zero));
-            faint = faint.add(one, x.abs().lt(floor));
-        }
-        int place = places[vector];
-        sum.intoArray(out.sums, place);
-        lost.intoArray(out.lost, place);
-        least.intoArray(out.ranges.least, place);
-        greatest.intoArray(out.ranges.greatest, place);
-        zeros.intoArray(out.ranges.zeros, place);
-        faint.intoArray(out.ranges.faint, place);
     }
 
     /** The same loop again, since the compiler boxes a vector that a method of this size returns. */

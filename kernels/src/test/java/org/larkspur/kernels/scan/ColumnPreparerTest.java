@@ -63,46 +63,4 @@ class ColumnPreparerTest {
             }
         }
     }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void totalsAreThoseOfThePreparedPanel(boolean squared) {
-        Random random = new Random(5);
-        int[] positions = IntStream.range(0, COLS).filter(col -> col % 5 > 0).toArray();
-        List<PreparedColumn> columns = IntStream.of(positions)
-                .mapToObj(col -> new PreparedColumn(ColumnCurve.ONE, -1, col, col % 2, 0, col == 7 ? 1e-200 : 0.1))
-                .toList();
-        PanelRows rows = new PanelRows(ROWS);
-        rows.select(new long[] {random.nextLong() | 1});
-        int cols = positions.length + ColumnPreparer.OVERRUN;
-        try (RowPanel curves = RowPanel.ofCurves(ROWS);
-                RowPanel out = new RowPanel(ROWS)) {
-            curves.reshape(COLS);
-            out.reshape(cols);
-            for (int cell = 0; cell < ROWS * COLS; cell++) {
-                curves.set(cell / COLS, cell % COLS, cell % 7 == 0 ? ColumnPreparer.GAP : random.nextInt(4) / 3.0);
-            }
-            curves.set(0, 3, Double.NaN);
-            ColumnPreparer preparer = new ColumnPreparer(positions, columns, 0);
-            preparer.prepare(curves, rows.list(), rows.count(), out);
-            IntStream.range(0, squared ? ROWS : 0).forEach(out::square);
-            ColumnTotals totals = new ColumnTotals(cols);
-            preparer.total(curves, rows.list(), rows.count(), squared, totals);
-            totals.endAt(positions.length, rows.count());
-
-            ColumnRanges ranges = ColumnRanges.of(out, rows.list(), rows.count());
-            double[][] sums = new double[5][RowPanel.strideFor(cols)];
-            CompensatedColumnSums.add(out, rows, 0, cols, sums[4], sums[0], sums[1]);
-            totals.addTo(sums[2], sums[3]);
-            for (int col = 0; col < positions.length; col++) {
-                assertThat(factsOf(totals.ranges(), col, sums[2], sums[3]))
-                        .isEqualTo(factsOf(ranges, col, sums[0], sums[1]));
-            }
-        }
-    }
-
-    private static List<Number> factsOf(ColumnRanges ranges, int col, double[] sums, double[] lost) {
-        return List.of(
-                ranges.least(col), ranges.greatest(col), ranges.zeros(col), ranges.faint(col), sums[col], lost[col]);
-    }
 }

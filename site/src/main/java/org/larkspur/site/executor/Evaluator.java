@@ -39,6 +39,7 @@ import org.larkspur.site.scan.RowCursor;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanGauges;
 import org.larkspur.site.scan.SlowPaths;
+import org.larkspur.site.scan.SummarizedSums;
 import org.larkspur.site.scan.WorkerGauges;
 import org.larkspur.site.scheduler.SharedScan;
 import org.larkspur.site.store.DiskWatch;
@@ -77,7 +78,7 @@ public final class Evaluator implements AutoCloseable {
         slowPaths = plain.slowPaths();
         doubtful = new DoubtfulBlocks(passes);
         bounds = new BoundProofs(plain);
-        aggregates = new SharedAggregates(plain);
+        aggregates = new SharedAggregates(new SummarizedSums(passes, plain, memory.work().summaries));
         moments = new MomentService(passes, plain, memory.work());
     }
 

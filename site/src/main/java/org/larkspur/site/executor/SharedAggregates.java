@@ -18,8 +18,8 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Cleared;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.Verdict;
-import org.larkspur.site.scan.PlainAggregates;
 import org.larkspur.site.scan.Request;
+import org.larkspur.site.scan.SummarizedSums;
 
 /**
  * Gives all the jobs that ask for the same counts, means or spreads the same bits. Two passes add in different orders,
@@ -33,7 +33,7 @@ final class SharedAggregates {
     /** Only ever seen by jobs that waited, which then take a pass of their own. */
     private static final Verdict FAILED = new Verdict.Refused(Refusal.MALFORMED);
 
-    private final PlainAggregates plain;
+    private final SummarizedSums plain;
 
     /** A verdict is here from the moment that its pass is asked for. */
     private final Cache<Key, CompletableFuture<Verdict>> known = Caffeine.newBuilder()
@@ -44,11 +44,11 @@ final class SharedAggregates {
 
     private record Key(DataVersion version, Lineage fragment, Rules rules, int cells) {}
 
-    SharedAggregates(PlainAggregates plain) {
+    SharedAggregates(SummarizedSums plain) {
         this.plain = plain;
     }
 
-    /** As {@link PlainAggregates#evaluate}. */
+    /** As {@link SummarizedSums#evaluate}. */
     CompletableFuture<List<Verdict>> evaluate(Request request, Cohort cohort, List<Fragment> fragments) {
         List<Slot> slots = fragments.stream()
                 .map(fragment -> new Slot(fragment, keyOf(request, fragment)))

@@ -66,6 +66,7 @@ public final class WorkMemory {
     // The caches, which make room or go without.
     public final Quota tables = new Quota(0, 104 * MIB, common, 32 * MIB);
     public final Quota findings = new Quota(FINDINGS_FLOOR, 20 * MIB, common, 32 * MIB);
+    public final Quota summaries = new Quota(0, 24 * MIB, common, 32 * MIB);
     public final Quota auditSamples = new Quota(0, 16 * MIB, common, 32 * MIB);
     public final Quota lastVerdicts = new Quota(LAST_VERDICTS_FLOOR, 16 * MIB, common, 32 * MIB);
 
@@ -89,6 +90,7 @@ public final class WorkMemory {
                         findings,
                         maskedProducts,
                         tables,
+                        summaries,
                         auditSamples,
                         lastVerdicts)
                 .mapToLong(Quota::used)

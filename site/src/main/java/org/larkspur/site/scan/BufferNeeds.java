@@ -82,7 +82,11 @@ public final class BufferNeeds {
     }
 
     void addCurvesOf(PreparedTable table) {
-        for (DerivedTable curves : table.curves()) {
+        addCurves(table.curves());
+    }
+
+    void addCurves(List<DerivedTable> all) {
+        for (DerivedTable curves : all) {
             tables.addAll(curves.tables().values());
             derived.add(curves);
             derivedCols = Math.max(derivedCols, curves.cols());

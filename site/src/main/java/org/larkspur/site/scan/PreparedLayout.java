@@ -70,6 +70,15 @@ record PreparedLayout(List<PreparedLayout.Run> runs, int[] places, int firstCons
         return firstConstant + tail.length;
     }
 
+    /** The index of the run that has a place, which holds no constant. */
+    int runOf(int place) {
+        int run = 0;
+        while (place >= runs.get(run).preparer.end()) {
+            run++;
+        }
+        return run;
+    }
+
     boolean isConstant(int column) {
         return places[column] >= firstConstant;
     }

@@ -12,7 +12,6 @@ import org.larkspur.algebra.rows.PreparedColumn;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.scan.ColumnPreparer;
-import org.larkspur.kernels.scan.ColumnTotals;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.store.Table;
 
@@ -129,26 +128,10 @@ final class PreparedTable implements PanelSource {
         }
     }
 
-    /** Of a tile's rows, by place. The constants count as zeros. */
-    ColumnTotals totals(Tile tile) {
-        PreparedLayout layout = layout();
-        ColumnTotals totals = new ColumnTotals(cols());
-        for (int run = 0; run < layout.runs().size(); run++) {
-            RowPanel curves = tile.curves(curves().get(run));
-            layout.runs().get(run).preparer().total(curves, tile.panelRows().list(), tile.count(), squared, totals);
-        }
-        totals.endAt(layout.firstConstant(), tile.count());
-        return totals;
-    }
-
     /** The cells of a column that is no constant, by their row in the panel, until other curves are asked for. */
     IntToDoubleFunction column(Tile tile, int place) {
-        List<PreparedLayout.Run> runs = layout().runs();
-        int run = 0;
-        while (place >= runs.get(run).preparer().end()) {
-            run++;
-        }
-        ColumnPreparer preparer = runs.get(run).preparer();
+        int run = layout().runOf(place);
+        ColumnPreparer preparer = layout().runs().get(run).preparer();
         RowPanel curves = tile.curves(curves().get(run));
         return row -> {
             double cell = preparer.cell(curves, row, place);

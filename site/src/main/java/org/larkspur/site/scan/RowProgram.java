@@ -77,6 +77,11 @@ public final class RowProgram {
                 .compile(roots);
     }
 
+    /** Whether it computes, counts and keeps nothing. */
+    boolean isEmpty() {
+        return code.steps().isEmpty();
+    }
+
     public long flopsPerRow() {
         return flopsPerRow;
     }

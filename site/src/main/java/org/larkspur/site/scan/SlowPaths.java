@@ -10,6 +10,7 @@ public final class SlowPaths {
     private final LongAdder terms = new LongAdder();
     private final LongAdder rangedRows = new LongAdder();
     private final LongAdder unsharedTables = new LongAdder();
+    private final LongAdder unprovedSums = new LongAdder();
 
     /** Some cells of a stacked product are summed term by term, since the gate's cheap proof may not clear them. */
     void countTerms(int cells, long tableRows) {
@@ -24,6 +25,15 @@ public final class SlowPaths {
     /** A job multiplies its own filled, capped or logged columns, which it might have taken from a shared table. */
     public void countUnsharedTable() {
         unsharedTables.increment();
+    }
+
+    /** Sums of prepared columns take a pass of their own, since their curves' summaries did not prove them. */
+    void countUnprovedSums() {
+        unprovedSums.increment();
+    }
+
+    public long unprovedSums() {
+        return unprovedSums.sum();
     }
 
     public long unsharedTables() {

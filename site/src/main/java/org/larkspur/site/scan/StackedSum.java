@@ -16,7 +16,6 @@ import org.larkspur.gate.StackedEvidence;
 import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.scan.ColumnProducts;
 import org.larkspur.kernels.scan.ColumnRanges;
-import org.larkspur.kernels.scan.ColumnTotals;
 import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.VectorStack;
@@ -224,10 +223,7 @@ final class StackedSum implements Summation {
             switch (wide) {
                 case WideSide.Folded(FoldedView view)
                 when view.source() instanceof PreparedTable table ->
-                    schedule.add(
-                            narrow.isOne()
-                                    ? tile -> sumPrepared(tile, table)
-                                    : tile -> sumAlone(tile.panel(table), tile.panelRows()));
+                    schedule.add(tile -> sumAlone(tile.panel(table), tile.panelRows()));
                 case WideSide.Folded(FoldedView view) -> joinStack(schedule, view);
                 case WideSide.Copied _ ->
                     schedule.add(
@@ -261,19 +257,6 @@ final class StackedSum implements Summation {
                     schedule.accumulate(view, own, batches[k]);
                 }
             }
-        }
-
-        /** Only the first tiles are written to a panel. */
-        private void sumPrepared(Tile tile, PreparedTable table) {
-            ColumnTotals sums = table.totals(tile);
-            if (seen != null) {
-                seen.add(col -> table.column(tile, col), tile.panelRows().list(), tile.count(), sums.ranges());
-            }
-            if (partials[0].seeksPairs()) {
-                totals[0].pair(tile.panel(table), tile.panelRows(), weights[0]);
-            }
-            partials[0].expect(weights[0], tile.count());
-            partials[0].addCompensated(sums);
         }
 
         private void sumAlone(RowPanel panel, PanelRows rows) {
