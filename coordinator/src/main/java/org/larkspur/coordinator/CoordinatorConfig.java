@@ -61,7 +61,7 @@ public record CoordinatorConfig(
     public static final double RETENTION_GIB = Retention.STANDARD.bytes() / GIB;
 
     /**
-     * @param api where analysts are sent when it leads
+     * @param api where analysts reach it
      * @param ledger the host and port at which this coordinator reaches its ledger port; each may have its own route
      */
     public record Peer(String name, URI api, String ledger) {

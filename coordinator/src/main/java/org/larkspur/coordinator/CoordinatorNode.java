@@ -184,7 +184,7 @@ public final class CoordinatorNode implements AutoCloseable {
         // The leader term ends before any part goes, so that no job is failed for what stopping does to it.
         ledger.start(new LeadershipListener(ledger, register, retention, membership, hub, jobs));
         parts.push(ledger);
-        ApiServer api = own(new ApiServer(
+        own(new ApiServer(
                 config.api(credentials),
                 ledger,
                 jobs,
@@ -198,7 +198,7 @@ public final class CoordinatorNode implements AutoCloseable {
         own(new LeadReview(
                 ledger,
                 Set.copyOf(config.sites()),
-                () -> candidacy(hub, api, credentials),
+                () -> candidacy(hub, credentials),
                 hub::sitesOfAttempts,
                 System::nanoTime));
         measure(meters, ledger, jobs, hub);
@@ -213,9 +213,9 @@ public final class CoordinatorNode implements AutoCloseable {
                 config.sitePort());
     }
 
-    private static Optional<Succession.Candidacy> candidacy(Hub hub, ApiServer api, Credentials credentials) {
+    private static Optional<Succession.Candidacy> candidacy(Hub hub, Credentials credentials) {
         Set<String> heard = hub.sitesHeard().stream().map(SiteId::name).collect(Collectors.toSet());
-        return Optional.of(new Succession.Candidacy(heard, api.requests(), api.redirects()))
+        return Optional.of(new Succession.Candidacy(heard))
                 .filter(_ -> Instant.now().isBefore(credentials.validUntil()));
     }
 

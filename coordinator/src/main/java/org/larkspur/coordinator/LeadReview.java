@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has a leader hand over to the peer that {@link SuccessorChoice} names. An election looks only at the links between the
- * coordinators, so it can choose one that the sites or the analysts cannot reach.
+ * coordinators, so it can choose one that the sites cannot reach.
  */
 final class LeadReview implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeadReview.class);

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.coordinator.ledger.Succession.Candidacy;
-import org.larkspur.testing.KnownIssue;
 
 class LeadReviewTest {
     private static final Set<String> SITES = Set.of("lender-01");
@@ -19,7 +18,7 @@ class LeadReviewTest {
     private volatile List<Node> hearing = List.of();
 
     @Test
-    void theLeadGoesToWhereTheSitesAreHeardAndThenToWhereTheAnalystsArrive(@TempDir Path folder) throws Exception {
+    void theLeadGoesToWhereTheSitesAreHeard(@TempDir Path folder) throws Exception {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
             Node first = cluster.leader();
             Node second = cluster.others(first).getLast();
@@ -28,27 +27,11 @@ class LeadReviewTest {
                 hearing = List.of(second);
                 await().until(second::leads);
 
-                hearing = cluster.nodes;
                 await().until(() -> first.ada().get("/v1/jobs").status() == 200);
-                await().until(first::leads);
+                assertThat(second.leads()).isTrue();
             } finally {
                 reviews.forEach(LeadReview::close);
             }
-        }
-    }
-
-    @Test
-    @KnownIssue(
-            value = "T1: a leader that only some analysts reach keeps the lead",
-            symptom = "reaches only a follower")
-    void anAnalystWhoCannotReachTheLeaderIsServedWhileOthersCan(@TempDir Path folder) throws Exception {
-        try (Coordinators cluster = new Coordinators(folder, 3)) {
-            Node follower = cluster.others(cluster.leader()).getLast();
-            int status = await().until(() -> follower.ada().get("/v1/jobs").status(), any -> any != 503);
-
-            assertThat(status == 200 && !follower.leads())
-                    .as("served, though she reaches only a follower")
-                    .isTrue();
         }
     }
 
@@ -57,8 +40,7 @@ class LeadReviewTest {
         return new LeadReview(
                 node.ledger,
                 SITES,
-                () -> Optional.of(new Candidacy(
-                        hearing.contains(node) ? SITES : Set.of(), node.api.requests(), node.api.redirects())),
+                () -> Optional.of(new Candidacy(hearing.contains(node) ? SITES : Set.of())),
                 List::of,
                 () -> 8 * System.nanoTime());
     }

@@ -25,8 +25,6 @@ class SuccessorChoiceTest {
                 .hasValue(15);
         assertThat(secondOfHandOver(_ -> hearing("south"), _ -> hearing("north", "west")))
                 .isEmpty();
-        assertThat(secondOfHandOver(_ -> hearing("south"), at -> redirecting(Set.of("north"), at)))
-                .isEmpty();
     }
 
     @Test
@@ -53,28 +51,8 @@ class SuccessorChoiceTest {
                 .isEmpty();
     }
 
-    @Test
-    void aPeerLeadsIfTheAnalystsThatItSendsOnDoNotArrive() {
-        assertThat(secondOfHandOver(_ -> new Candidacy(ALL, 7, 0), at -> redirecting(ALL, at / 5)))
-                .hasValue(20);
-    }
-
-    @Test
-    void redirectsMoveNoLeadIfTheyArriveOrAreRareOrWouldCostASite() {
-        assertThat(secondOfHandOver(at -> new Candidacy(ALL, at / 10, 0), at -> redirecting(ALL, at)))
-                .isEmpty();
-        assertThat(secondOfHandOver(_ -> new Candidacy(ALL, 7, 0), at -> redirecting(ALL, at / 60)))
-                .isEmpty();
-        assertThat(secondOfHandOver(_ -> new Candidacy(ALL, 7, 0), at -> redirecting(Set.of("north"), at)))
-                .isEmpty();
-    }
-
     private static Candidacy hearing(String... sites) {
-        return new Candidacy(Set.of(sites), 0, 0);
-    }
-
-    private static Candidacy redirecting(Set<String> sites, int count) {
-        return new Candidacy(sites, count, count);
+        return new Candidacy(Set.of(sites));
     }
 
     private OptionalInt secondOfHandOver(IntFunction<Candidacy> leader, IntFunction<Candidacy> peer) {

@@ -8,13 +8,10 @@ import io.javalin.http.HttpResponseException;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.atomic.LongAdder;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.coordinator.jobs.Jobs;
 import org.larkspur.coordinator.jobs.Overloaded;
@@ -29,22 +26,21 @@ import org.slf4j.LoggerFactory;
 public final class ApiServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
 
-    private final ApiConfig config;
     private final Ledger ledger;
     private final Javalin javalin;
-    private final Authenticator authenticator;
-    private final LongAdder redirects = new LongAdder();
+    private final Relay relay;
 
     public ApiServer(ApiConfig config, Ledger ledger, Jobs jobs, Sites sites, PrometheusMeterRegistry meters)
             throws IOException {
-        this.config = config;
         this.ledger = ledger;
         ApiLimits limits = ApiLimits.ofThisProcess();
         Connections connections = new Connections(limits);
         IdTokens idTokens = new IdTokens(
                 config.signIn(),
                 new SubjectBindings(ledger, jobs::confirmLead, new TokenRegistry(config.tokensFile())));
-        authenticator = new Authenticator(config, idTokens, connections, new RequestMemory(limits));
+        relay = new Relay(config, ledger.peerAddresses(), () -> ledger.status().leader());
+        Authenticator authenticator =
+                new Authenticator(config, idTokens, connections, new RequestMemory(limits), relay);
         javalin = Javalin.start(settings -> {
             settings.startup.showJavalinBanner = false;
             settings.startup.showOldJavalinVersionWarning = false;
@@ -78,6 +74,7 @@ public final class ApiServer implements AutoCloseable {
             settings.routes.exception(UncheckedIOException.class, (failure, http) -> fail(failure.getCause(), http));
             settings.routes.exception(HttpResponseException.class, this::fail);
         });
+        ledger.passRelaysTo(((ClosingConnector) javalin.jettyServer().server().getConnectors()[0])::adopt);
     }
 
     /** Jetty does not look past a semicolon, and Javalin would fail as it decodes the path's parameters. */
@@ -97,18 +94,9 @@ public final class ApiServer implements AutoCloseable {
                 .toList();
     }
 
-    /** How many requests have come with a good token. */
-    public long requests() {
-        return authenticator.admitted();
-    }
-
-    /** How many requests have been sent on to the leader. */
-    public long redirects() {
-        return redirects.sum();
-    }
-
     @Override
     public void close() {
+        relay.close();
         javalin.stop();
     }
 
@@ -151,14 +139,6 @@ public final class ApiServer implements AutoCloseable {
         }
         if (failure instanceof IOException) {
             LOG.error("{} could not be read from the ledger", http.path(), failure);
-        }
-        Optional<URI> leader = ledger.status().leader().map(config.coordinators()::get);
-        if ((failure instanceof NotLeading || failure instanceof IOException) && leader.isPresent()) {
-            String query = http.queryString() == null ? "" : "?" + http.queryString();
-            redirects.increment();
-            http.status(307)
-                    .header("Location", leader.get().resolve("/") + http.path().substring(1) + query);
-            return;
         }
         Rejection rejection = rejection(failure, http);
         switch (rejection.status()) {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import org.eclipse.jetty.io.EndPoint;
 import org.larkspur.algebra.id.AnalystId;
@@ -30,15 +29,16 @@ final class Authenticator {
     private final Set<String> operators;
     private final Connections connections;
     private final RequestMemory memory;
-    private final LongAdder admitted = new LongAdder();
+    private final Relay relay;
 
-    Authenticator(ApiConfig config, IdTokens idTokens, Connections connections, RequestMemory memory)
+    Authenticator(ApiConfig config, IdTokens idTokens, Connections connections, RequestMemory memory, Relay relay)
             throws IOException {
         this.tokens = new TokenRegistry(config.tokensFile());
         this.idTokens = idTokens;
         this.operators = config.operators();
         this.connections = connections;
         this.memory = memory;
+        this.relay = relay;
     }
 
     /** For a route that writes its reply itself, before it begins to. */
@@ -46,23 +46,20 @@ final class Authenticator {
         http.<RequestMemory.Lease>attribute(LEASE).require(bytes);
     }
 
-    long admitted() {
-        return admitted.sum();
+    /** Only the leader can bind a name at an analyst's first sign-in, so even to identify one may need the relay. */
+    Handler guard(AnalystRoute route) {
+        return http -> relay.ifUnableHere(http, _ -> admit(identify(http), route, http));
     }
 
-    Handler guard(AnalystRoute route) {
-        return http -> {
-            AnalystId analyst = identify(http);
-            admitted.increment();
-            EndPoint connection = Connections.of(http);
-            connections.begin(analyst, connection);
-            try (RequestMemory.Lease lease = memory.lease(analyst, connection::close)) {
-                http.attribute(LEASE, lease);
-                serve(unlessRevokedMeanwhile(route), analyst, http, lease);
-            } finally {
-                connections.end(analyst, connection);
-            }
-        };
+    private void admit(AnalystId analyst, AnalystRoute route, Context http) throws Exception {
+        EndPoint connection = Connections.of(http);
+        connections.begin(analyst, connection);
+        try (RequestMemory.Lease lease = memory.lease(analyst, connection::close)) {
+            http.attribute(LEASE, lease);
+            relay.ifUnableHere(http, _ -> serve(unlessRevokedMeanwhile(route), analyst, http, lease));
+        } finally {
+            connections.end(analyst, connection);
+        }
     }
 
     Handler guardForOperators(AnalystRoute route) {

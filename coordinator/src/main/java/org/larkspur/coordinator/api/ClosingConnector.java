@@ -1,6 +1,8 @@
 package org.larkspur.coordinator.api;
 
+import java.io.IOException;
 import java.net.Socket;
+import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
@@ -24,6 +26,13 @@ final class ClosingConnector extends ServerConnector {
 
     ClosingConnector(Server jetty, SslContextFactory.Server tls, ConnectionFactory http) {
         super(jetty, ACCEPTOR_THREADS, USUAL_SELECTORS, AbstractConnectionFactory.getFactories(tls, http));
+    }
+
+    /** Serves a connection that came to another port as if it had come to this one. */
+    void adopt(SocketChannel channel) throws IOException {
+        channel.configureBlocking(false);
+        configure(channel.socket());
+        getSelectorManager().accept(channel);
     }
 
     @Override

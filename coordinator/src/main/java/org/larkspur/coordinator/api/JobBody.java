@@ -51,7 +51,7 @@ record JobBody(JobRequest request, String requestId) {
 
     private static JsonNode parse(Context http) {
         try {
-            byte[] bytes = http.req().getInputStream().readNBytes(MAX_BYTES + 1);
+            byte[] bytes = RequestBody.of(http, MAX_BYTES);
             if (bytes.length > MAX_BYTES) {
                 throw Rejection.tooLarge("the body is longer than " + MAX_BYTES + " bytes");
             }

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /** Listing and cancelling anyone's jobs, setting priorities and removing sites. Each change is logged with its operator's name. */
 final class OperatorRoutes {
     private static final Logger LOG = LoggerFactory.getLogger(OperatorRoutes.class);
-    private static final int MOST_BYTES_OF_A_BODY = 1024;
+    static final int MOST_BYTES_OF_A_BODY = 1024;
 
     /** Without the request id, which is the analyst's own text. */
     private record View(
@@ -111,7 +111,7 @@ final class OperatorRoutes {
                         .formatted(Priorities.HIGHEST));
         JsonNode body;
         try {
-            body = ApiJson.MAPPER.readTree(http.bodyInputStream().readNBytes(MOST_BYTES_OF_A_BODY));
+            body = ApiJson.MAPPER.readTree(RequestBody.of(http, MOST_BYTES_OF_A_BODY));
         } catch (IOException _) {
             throw malformed;
         }

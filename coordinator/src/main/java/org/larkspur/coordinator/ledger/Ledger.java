@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -114,6 +115,15 @@ public final class Ledger implements Closeable {
 
     public PeerRetentions peerRetentions() {
         return replica.peerRetentions();
+    }
+
+    /** Where this coordinator reaches each other's ledger port. */
+    public Map<String, InetSocketAddress> peerAddresses() {
+        return config.peers();
+    }
+
+    public void passRelaysTo(RelayedCallers api) {
+        replica.passRelaysTo(api);
     }
 
     public Succession succession() {

@@ -90,7 +90,7 @@ final class PeerClient implements Closeable {
 
     private PeerSocket dial(Socket plain) throws IOException {
         plain.connect(new InetSocketAddress(address.getHostString(), address.getPort()));
-        return PeerSocket.secure(plain, tls, true, Set.of(peer), protocol);
+        return PeerSocket.dial(plain, tls, Set.of(peer), protocol);
     }
 
     private <T> T within(int bytes, Callable<T> blocking) throws IOException {

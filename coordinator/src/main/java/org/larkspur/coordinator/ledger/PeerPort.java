@@ -6,11 +6,13 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLContext;
+import org.apache.ratis.util.IOUtils;
 import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.link.EvictableCallers;
@@ -29,7 +31,7 @@ final class PeerPort implements Closeable {
         byte[] respond(PeerCall call, List<LedgerId> callers, byte[] request) throws IOException, InterruptedException;
     }
 
-    private final ServerSocket listener = new ServerSocket();
+    private final ServerSocket listener = ServerSocketChannel.open().socket();
     private final Set<Socket> connections = ConcurrentHashMap.newKeySet();
     private final EvictableCallers strangers = new EvictableCallers(MOST_HANDSHAKES);
     /** Only for those who have proved to be coordinators. */
@@ -39,6 +41,7 @@ final class PeerPort implements Closeable {
     private final Set<String> peers;
     private final ProtocolVersion protocol;
     private volatile Thread acceptor;
+    private volatile RelayedCallers relayed = RelayedCallers.NONE;
 
     PeerPort(InetSocketAddress address, SSLContext tls, Set<String> peers, ProtocolVersion protocol)
             throws IOException {
@@ -47,6 +50,10 @@ final class PeerPort implements Closeable {
         this.peers = peers;
         listener.setReuseAddress(true);
         listener.bind(address, BACKLOG);
+    }
+
+    void passRelaysTo(RelayedCallers api) {
+        relayed = api;
     }
 
     void serve(Responder responder) {
@@ -94,18 +101,25 @@ final class PeerPort implements Closeable {
     }
 
     private void converse(Socket plain, Responder responder) {
-        try (plain) {
+        try {
             plain.setSoTimeout(SILENCE_MILLIS);
-            PeerSocket socket = PeerSocket.secure(plain, tls, false, peers, protocol);
+            int first = plain.getInputStream().read();
+            if (first == RelayedCallers.FIRST_BYTE) {
+                RelayedCallers.greet(plain);
+                forget(plain);
+                relayed.adopt(plain.getChannel());
+                return;
+            }
+            PeerSocket socket = PeerSocket.accept(plain, (byte) first, tls, peers, protocol);
             strangers.leave(plain);
             if (places.tryAcquire()) {
                 answer(socket, responder);
             }
         } catch (IOException | InterruptedException | RuntimeException e) {
             LOG.debug("the connection from {} ended", plain.getRemoteSocketAddress(), e);
-        } finally {
-            forget(plain);
         }
+        forget(plain);
+        IOUtils.cleanup(LOG, plain);
     }
 
     private void answer(PeerSocket socket, Responder responder) throws IOException, InterruptedException {

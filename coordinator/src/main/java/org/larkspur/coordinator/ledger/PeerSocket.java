@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.ledger;
 
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -19,15 +20,25 @@ record PeerSocket(Socket plain, String peer, DataInputStream in, DataOutputStrea
     /** No call has this number, so the first byte tells a peer that states no version. */
     private static final int GREETING = 0xff;
 
+    static PeerSocket dial(Socket plain, SSLContext tls, Set<String> admitted, ProtocolVersion protocol)
+            throws IOException {
+        String host = plain.getInetAddress().getHostAddress();
+        Socket secure = tls.getSocketFactory().createSocket(plain, host, plain.getPort(), true);
+        return shakeHands(plain, (SSLSocket) secure, admitted, protocol);
+    }
+
+    /** @param first what has been read from it already */
+    static PeerSocket accept(Socket plain, byte first, SSLContext tls, Set<String> admitted, ProtocolVersion protocol)
+            throws IOException {
+        Socket secure = tls.getSocketFactory().createSocket(plain, new ByteArrayInputStream(new byte[] {first}), true);
+        return shakeHands(plain, (SSLSocket) secure, admitted, protocol);
+    }
+
     /** The authority signs the sites' certificates too, so a valid one is not enough: it must name a coordinator. */
-    static PeerSocket secure(
-            Socket plain, SSLContext tls, boolean dialled, Set<String> admitted, ProtocolVersion protocol)
+    private static PeerSocket shakeHands(Socket plain, SSLSocket secure, Set<String> admitted, ProtocolVersion protocol)
             throws IOException {
         plain.setTcpNoDelay(true);
-        SSLSocket secure = (SSLSocket) tls.getSocketFactory()
-                .createSocket(plain, plain.getInetAddress().getHostAddress(), plain.getPort(), true);
         secure.setEnabledProtocols(new String[] {"TLSv1.3"});
-        secure.setUseClientMode(dialled);
         secure.setNeedClientAuth(true);
         secure.startHandshake();
         Identity peer = Identity.of((X509Certificate) secure.getSession().getPeerCertificates()[0]);

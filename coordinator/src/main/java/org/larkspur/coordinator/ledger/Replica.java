@@ -49,6 +49,9 @@ final class Replica implements Closeable {
     private final LedgerConfig config;
     private final LedgerFolder folder;
     private final ProgressWatch progress = new ProgressWatch();
+    /** Null if it is alone. */
+    private PeerPort port;
+
     private final Deque<Closeable> opened = new ArrayDeque<>();
     private final Map<String, PeerClient> clients = new HashMap<>();
     private final Map<String, PeerHighWaterMark> peerMarks = new HashMap<>();
@@ -340,11 +343,17 @@ final class Replica implements Closeable {
         recoveryGuard.trustPeers(Position.START);
     }
 
+    void passRelaysTo(RelayedCallers api) {
+        if (port != null) {
+            port.passRelaysTo(api);
+        }
+    }
+
     private void startAmongPeers() throws IOException {
         SSLContext tls = config.credentials().sslContext();
         // The port comes first, so that a second process with the same settings stops before it touches the disk.
         // A backup calls it under this coordinator's own name.
-        PeerPort port = own(new PeerPort(config.address(), tls, Set.copyOf(config.members()), protocol));
+        port = own(new PeerPort(config.address(), tls, Set.copyOf(config.members()), protocol));
         config.peers()
                 .forEach((name, address) ->
                         clients.put(name, own(new PeerClient(name, address, tls, protocol, id::all))));

@@ -23,14 +23,8 @@ public final class Succession {
     /** Nothing can be written meanwhile. */
     private static final Duration TRANSFER = Duration.ofSeconds(5);
 
-    /**
-     * Whom one coordinator is in touch with.
-     *
-     * @param sites those that it hears
-     * @param requests how many requests analysts have made of it since it started
-     * @param redirects how many of those it has sent on to the leader
-     */
-    public record Candidacy(Set<String> sites, long requests, long redirects) {}
+    /** @param sites those that the coordinator hears */
+    public record Candidacy(Set<String> sites) {}
 
     private final Replica replica;
     private final Map<String, PeerClient> peers;

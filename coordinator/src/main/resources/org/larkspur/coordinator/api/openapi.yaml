@@ -5,8 +5,8 @@ info:
   description: |
     Runs matrix scripts over data that cannot be pooled.
 
-    Any coordinator answers, or redirects to the leader with 307, or says 503. Send the token again when you
-    follow a redirect. After a 503 or a broken connection a submission may or may not have been accepted: send it
+    Any coordinator answers, by asking the leader if it must, or says 503.
+    After a 503 or a broken connection a submission may or may not have been accepted: send it
     again with the same `request_id`.
 
     A job that has ended never changes. It is kept for 30 days by default. If your share of the space is full, your new jobs
@@ -21,7 +21,6 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/Submission"}
       responses:
         "202": {$ref: "#/components/responses/Accepted"}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
     get:
       summary: List your jobs, newest first
@@ -41,7 +40,6 @@ paths:
                     type: array
                     items: {$ref: "#/components/schemas/JobSummary", unevaluatedProperties: false}
                   next: {type: string, description: Present if there are older jobs.}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/explain:
@@ -50,7 +48,6 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/Submission"}
       responses:
         "200": {$ref: "#/components/responses/Plan"}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/jobs/{id}:
@@ -65,14 +62,12 @@ paths:
           schema: {type: number, minimum: 0, default: 0}
       responses:
         "200": {$ref: "#/components/responses/Job"}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Cancel a job
       description: The job fails with `CANCELLED`. One that has already ended stays as it is.
       responses:
         "200": {$ref: "#/components/responses/Job"}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/jobs/{id}/repeat:
@@ -85,7 +80,6 @@ paths:
         - {name: request_id, in: query, description: As in a submission., schema: {type: string}}
       responses:
         "202": {$ref: "#/components/responses/Accepted"}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/jobs/{id}/plan:
@@ -95,7 +89,6 @@ paths:
       summary: The plan that the job had when it was accepted
       responses:
         "200": {$ref: "#/components/responses/Plan"}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/jobs/{id}/outputs/{name}:
@@ -124,7 +117,6 @@ paths:
                     description: Only a table of the library can have cells that are not finite.
                     type: array
                     items: {oneOf: [{type: number}, {type: string, enum: ["NaN", "Infinity", "-Infinity"]}]}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/operator/jobs:
@@ -145,7 +137,6 @@ paths:
                 properties:
                   jobs: {type: array, items: {$ref: "#/components/schemas/AnyonesJob"}}
                   priorities: {type: object, additionalProperties: {type: integer}}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/operator/jobs/{id}:
@@ -155,7 +146,6 @@ paths:
       summary: Cancel anyone's job
       responses:
         "200": {$ref: "#/components/responses/AnyonesJob"}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/operator/jobs/{id}/priority:
@@ -166,7 +156,6 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/Priority"}
       responses:
         "200": {$ref: "#/components/responses/AnyonesJob"}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/operator/analysts/{name}/priority:
@@ -181,7 +170,6 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Priority"}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/operator/sites/{name}:
@@ -204,7 +192,6 @@ paths:
                 required: [removed]
                 properties:
                   removed: {type: string}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
   /sign-in:
@@ -262,7 +249,6 @@ paths:
                         lender: {type: string}
                         state: {type: string, enum: [LINKED, PENDING, NOT_SHARED, REFUSED]}
                         problem: {type: string}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/sites:
@@ -279,7 +265,6 @@ paths:
                 properties:
                   sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
                   protocol_mismatches: {$ref: "#/components/schemas/Mismatches"}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/sites/{site}/anchor:
@@ -289,7 +274,6 @@ paths:
       summary: The last known head of a site's boundary log
       responses:
         "200": {$ref: "#/components/responses/Anchors"}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/anchors:
@@ -297,7 +281,6 @@ paths:
       summary: The last known head of every site's boundary log
       responses:
         "200": {$ref: "#/components/responses/Anchors"}
-        "307": {$ref: "#/components/responses/Redirect"}
         default: {$ref: "#/components/responses/Error"}
 
   /:
@@ -447,10 +430,6 @@ components:
             additionalProperties: false
             properties:
               id: {type: string}
-    Redirect:
-      description: Ask the leader.
-      headers:
-        Location: {schema: {type: string}}
     Error:
       description: |
         400 a malformed request; 401 no valid token; 403 denied by policy; 404 no such thing; 409 the job has not

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -163,8 +164,12 @@ class SlowCallersTest {
         ApiConfig config = new ApiConfig(address, tls, Instant.MAX, tokens, List.of(), Set.of(), Map.of());
         ApiLimits limits = new ApiLimits(CONNECTIONS, (long) LONG_REPLIES_THAT_FIT * LONG_REPLY.length, patience);
         Connections connections = new Connections(limits);
-        Authenticator guard =
-                new Authenticator(config, new IdTokens(List.of(), null), connections, new RequestMemory(limits));
+        Authenticator guard = new Authenticator(
+                config,
+                new IdTokens(List.of(), null),
+                connections,
+                new RequestMemory(limits),
+                new Relay(config, Map.of(), Optional::empty));
         server = Javalin.start(settings -> {
             settings.startup.showJavalinBanner = false;
             settings.concurrency.useVirtualThreads = true;

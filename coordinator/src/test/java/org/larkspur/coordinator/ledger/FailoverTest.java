@@ -50,21 +50,18 @@ class FailoverTest {
     }
 
     @Test
-    void aFollowerServesEndedJobsAndRedirectsAllElse() {
+    void aFollowerServesEndedJobsAndRelaysAllElse() {
         Node follower = cluster.others(first).getFirst();
         String held = first.ada().submit("{'script': 'hold'}");
         String done = first.ada().complete(1, 10);
         await().until(() -> follower.ada().get("/v1/jobs/" + done).status() == 200);
 
         follower.ada().assertDrawn(done, 1, 10);
-        cluster.forgetTheLender();
-        assertThat(follower.ada().post("/v1/jobs", "{'script': 'draw'}").status())
-                .isEqualTo(307);
-        for (String path : List.of("/v1/jobs/" + held + "?wait=5", "/v1/jobs/unknown", "/v1/jobs", "/v1/datasets")) {
-            Reply reply = follower.ada().get(path);
-            assertThat(reply.status()).isEqualTo(307);
-            assertThat(reply.headers().firstValue("Location")).contains(first.uri() + path);
+        for (String path : List.of("/v1/jobs/unknown", "/v1/jobs", "/v1/datasets", "/v1/jobs?limit=x")) {
+            Reply direct = first.ada().get(path);
+            assertThat(follower.ada().get(path)).extracting(Reply::status).isEqualTo(direct.status());
         }
+        assertThat(follower.ada().job(held).get("id").asText()).isEqualTo(held);
     }
 
     @Test

@@ -45,7 +45,7 @@ class PeerPortTest {
                         for (int stranger = 0; stranger < 300; stranger++) {
                             connect();
                         }
-                        PeerSocket.secure(connect(), caller, true, Set.of("host"), new ProtocolVersion());
+                        PeerSocket.dial(connect(), caller, Set.of("host"), new ProtocolVersion());
                     })
                     .doesNotThrowAnyException();
         } finally {
