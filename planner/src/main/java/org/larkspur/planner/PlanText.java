@@ -29,6 +29,11 @@ final class PlanText {
 
     private PlanText() {}
 
+    static Stream<String> onDecompositions(double seconds) {
+        String remark = "Decompositions at the coordinator take %.2f s of this plan, whatever is chosen.";
+        return seconds < 0.005 ? Stream.empty() : Stream.of(String.format(Locale.ROOT, remark, seconds));
+    }
+
     static String of(
             Plan plan,
             Estimate estimate,

@@ -22,6 +22,7 @@ import org.larkspur.language.machine.Script;
 import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.cost.Conditions;
 import org.larkspur.planner.cost.CostModel;
+import org.larkspur.planner.cost.Decompositions;
 import org.larkspur.planner.cost.DryRun;
 import org.larkspur.planner.cost.Estimate;
 import org.larkspur.planner.cost.Forecast;
@@ -113,11 +114,15 @@ public final class Planner {
         Optional<DescentChoice> found = descentIn(plan);
         Optional<String> unproved = found.filter(DescentChoice::runsAhead).flatMap(_ -> objection.get());
         Optional<DescentChoice> descent = found.filter(_ -> unproved.isEmpty());
-        Estimate estimate = descent.map(DescentChoice::estimate).orElse(plan.estimate());
+        double central = Decompositions.seconds(rehearsal, plan.estimate().passes());
+        Estimate estimate =
+                descent.map(DescentChoice::estimate).orElse(plan.estimate()).plus(Estimate.of(0, 0, central));
         List<Explanation.Choice> choices = Stream.concat(
                         plan.choices().stream(), descent.map(DescentChoice::choice).stream())
                 .toList();
-        List<String> remarks = Stream.concat(PlanText.onLoops(plan, found, unproved), warnings.stream())
+        List<String> remarks = Stream.of(
+                        PlanText.onLoops(plan, found, unproved), PlanText.onDecompositions(central), warnings.stream())
+                .flatMap(some -> some)
                 .toList();
         String text = PlanText.of(plan, estimate, choices, operators, remarks, rehearsal.endedEarly());
         return new Explanation(estimate, operators, choices, warnings, text);

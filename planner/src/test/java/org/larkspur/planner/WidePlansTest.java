@@ -1,9 +1,11 @@
 package org.larkspur.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +54,30 @@ class WidePlansTest {
                         .filter(DescentChoice::runsAhead)
                         .isPresent())
                 .isEqualTo(runsAhead);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[w, v] = eigen(G)",
+                "[u, w, v] = svd(G)",
+                "w = inv(G)",
+                "w = solve(G, w)",
+                "w = cholesky(G)",
+                "w = matrix(det(G), 1, 1)"
+            })
+    void theEstimateGrowsWithTheCubeOfWhatIsDecomposed(String decomposition) {
+        assertThat(secondsOf(decomposition, 2000))
+                .isGreaterThan(1)
+                .isCloseTo(8 * secondsOf(decomposition, 1000), withinPercentage(10));
+    }
+
+    private static double secondsOf(String decomposition, int columns) {
+        ToDoubleFunction<String> seconds = body -> planner(columns, "G = t(X) %*% X\n" + body)
+                .explain(Forcing.parse(Map.of()))
+                .estimate()
+                .seconds();
+        return seconds.applyAsDouble(decomposition) - seconds.applyAsDouble("w = G");
     }
 
     private static List<Fragment> sentBy(Plan plan) {

@@ -1,0 +1,1 @@
+"""Jobs on thousands of columns."""
