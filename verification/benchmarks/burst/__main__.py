@@ -18,7 +18,8 @@ from ...tests.privacy.approvals import admitting_only, approve_all
 from . import figures, timeline
 from .burst import run_burst
 from .jobs import Job, Pca, Ridge
-from .lenders import deal_to_lenders, lender_of_rows
+from .lenders import DealtBook, deal_to_lenders
+from .means import MEAN, Means
 from .mixes import CLEANED, FITS, MISSING_SHARE, MIXES, mix
 from .plot import plot_of_waits
 from .pooled import pooled_batch
@@ -44,6 +45,8 @@ def parse_options() -> argparse.Namespace:
     add("--approved", action="store_true", help="approve each job's script first, and let the sites admit no other")
     add("--force", action="append", default=[], metavar="CHOICE=ALTERNATIVE", help="for every job, such as loops=step")
     add("--kill", choices=("largest-lender", "leader"), help="kill this node midway, and start it again")
+    add("--at-peak", action="store_true", help="kill it once every job is accepted, when the leader holds the most")
+    add("--means", action="store_true", help="ask for a mean each second meanwhile, and time those too")
     add("--timeout", type=float, default=3600, metavar="SECONDS", help="a job that takes longer counts as failed")
     add("--json", type=Path, metavar="FILE", help="write all the figures there, with every job's wait")
     add("--plot", type=Path, metavar="FILE.svg", help="draw every job's wait there")
@@ -61,9 +64,11 @@ def parse_options() -> argparse.Namespace:
         parser.error("it takes at least 3 jobs and 1 iteration")
     if options.book == "tape" and options.mix == CLEANED:
         parser.error("on the tape every mix fills gaps, so take another mix")
-    if options.lenders is not None and (options.lenders < 1 or options.book == "tape"):
-        parser.error("--lenders takes 1 or more, and the dense book")
-    if options.kill and options.mix == FITS:
+    if options.lenders is not None and options.lenders < 1:
+        parser.error("--lenders takes 1 or more")
+    if options.at_peak and not options.kill:
+        parser.error("--at-peak needs --kill")
+    if options.kill and options.mix == FITS and not options.at_peak:
         parser.error("--kill waits for the middle of a plain descent, so take another mix")
     if not all("=" in each for each in options.force):
         parser.error("--force takes a choice and its alternative, such as loops=step")
@@ -73,9 +78,9 @@ def parse_options() -> argparse.Namespace:
     return options
 
 
-def fewest_rows_at_gate(data: LoanData, jobs: list[Job], lenders: int | None) -> int:
+def fewest_rows_at_gate(data: LoanData, jobs: list[Job]) -> int:
     """A gradient at zero is the same for all who defaulted and for all who did not, so each side counts."""
-    lender, label = lender_of_rows(data, lenders), data["defaults"][:, 0].astype(int)
+    lender, label = data["lender"][:, 0].astype(int) - 1, data["defaults"][:, 0].astype(int)
     cohorts = {job.design.cohort for job in jobs if not isinstance(job, Ridge | Pca)}
     side, sides = 2 * lender + label, 2 * (lender.max() + 1)
     return min(np.bincount(side[cohort.mask(data["loans"])], minlength=sides).min() for cohort in cohorts)
@@ -84,7 +89,7 @@ def fewest_rows_at_gate(data: LoanData, jobs: list[Job], lenders: int | None) ->
 def admitting_only_these(cluster: Cluster, jobs: list[Job], folder: Path) -> AbstractContextManager:
     """No logistic fit is approved without --trust-members."""
     print("approving the scripts ...", flush=True)
-    scripts, cores = list(map(submission, jobs)), len(os.sched_getaffinity(0))
+    scripts, cores = [*map(submission, jobs), MEAN], len(os.sched_getaffinity(0))
     return admitting_only(cluster, approve_all(cluster, scripts, folder, "--trust-members", at_once=cores))
 
 
@@ -94,6 +99,7 @@ def benchmark(options: argparse.Namespace, scratch: Path) -> dict:
     missing = MISSING_SHARE if options.mix == CLEANED else 0
     folder = options.data or scratch / "data"
     data = LoanData.generate(folder, options.rows, options.seed, missing=missing, book=options.book)
+    data = DealtBook(folder, options.lenders) if options.lenders else data
     if options.book == "tape":
         try:
             arrivals = on_tape(arrivals, data, options.seed, options.approved, options.caps == "own")
@@ -103,7 +109,7 @@ def benchmark(options: argparse.Namespace, scratch: Path) -> dict:
     if options.book == "tape":
         columns, lenders = np.mean([(len(job.design.columns), len(job.design.lenders)) for job in jobs], axis=0)
         print(f"on average a job keeps {columns:.0f} columns and {lenders:.1f} lenders", flush=True)
-    if options.book == "dense" and fewest_rows_at_gate(data, jobs, options.lenders) < GATE_ROWS:
+    if options.book == "dense" and fewest_rows_at_gate(data, jobs) < GATE_ROWS:
         sys.exit(f"larkspur bench: {options.rows} rows leave some lender under {GATE_ROWS} defaults in a cohort")
     print("running the pooled batch ...", flush=True)
     pooled = pooled_batch(data, jobs, reuse=options.skip_pooled)
@@ -111,11 +117,12 @@ def benchmark(options: argparse.Namespace, scratch: Path) -> dict:
     sites = deal_to_lenders(data, options.lenders, scratch / "lenders") if options.lenders else data.sites
     run = options.dir or scratch / "run"
     with (
-        running_cluster(run, sites, coordinators=options.coordinators, analysts=len(jobs)) as cluster,
+        running_cluster(run, sites, coordinators=options.coordinators, analysts=len(jobs) + 1) as cluster,
         admitting_only_these(cluster, jobs, scratch) if options.approved else nullcontext(),
     ):
         print(f"running {len(jobs)} jobs ...", flush=True)
-        burst = run_burst(cluster, arrivals, options.kill, options.timeout, options.force)
+        means = Means(cluster, len(jobs) + 1, data["margins"].mean(), options.timeout) if options.means else None
+        burst = run_burst(cluster, arrivals, options.kill, options.timeout, options.force, options.at_peak, means)
         print("auditing the boundary logs ...", flush=True)
         return figures.figures(arrivals, burst, pooled, cluster.failed_audits(), options.rows)
 

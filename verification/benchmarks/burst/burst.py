@@ -4,12 +4,14 @@ import math
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
 from ...harness.api import ENDED, Api, Outcome
 from ...harness.cluster import Cluster, eventually
 from .jobs import Logistic
+from .means import Means
 from .mixes import Arrival
 from .scripts import submission
 from .timeline import Timeline
@@ -41,15 +43,22 @@ class Burst:
     silent_sites: list[str]  # those that gave no metrics afterwards
     out_of_memory: list[str]  # the nodes that logged an OutOfMemoryError
     timeline: dict
+    means: list[float]  # their waits
 
 
 def run_burst(
-    cluster: Cluster, arrivals: list[Arrival], kill: str | None, timeout: float, force: dict | None = None
+    cluster: Cluster,
+    arrivals: list[Arrival],
+    kill: str | None,
+    timeout: float,
+    force: dict | None = None,
+    at_peak: bool = False,
+    means: Means | None = None,
 ) -> Burst:
     analysts = Analysts(cluster, arrivals, force)
     before = Usage.before(cluster)
-    with Timeline(cluster) as timeline:
-        outcomes, seconds, killed = analysts.run(timeout, kill)
+    with Timeline(cluster) as timeline, means or nullcontext():
+        outcomes, seconds, killed = analysts.run(timeout, kill, at_peak)
     after = Usage.after(cluster)
     analysts.fetch_outputs(outcomes)
     passes = metric_by_site(cluster, cluster.sites, "larkspur_site_job_passes_most")
@@ -64,6 +73,7 @@ def run_burst(
         silent_sites=[site for site in cluster.sites if site not in passes],
         out_of_memory=[node for node in cluster.nodes if _ran_out_of_memory(cluster.folder / "nodes" / node)],
         timeline=timeline.figures({job: kind for job, kind in kinds.items() if job}),
+        means=means.waits() if means else [],
     )
 
 
@@ -82,14 +92,21 @@ class Analysts:
         self._cluster = cluster
         self._all = [_Analyst(cluster.analyst(number + 1), arrival, force) for number, arrival in enumerate(arrivals)]
 
-    def run(self, timeout: float, kill: str | None = None) -> tuple[list[Outcome], float, Kill | None]:
+    def run(self, timeout: float, kill: str | None = None, at_peak=False) -> tuple[list[Outcome], float, Kill | None]:
         """Returns the outcomes, the seconds that they took together, and what was killed."""
         clock = _Clock(len(self._all))
         with ThreadPoolExecutor(len(self._all) + 1) as threads:
             waits = [threads.submit(analyst.run, clock, timeout) for analyst in self._all]
-            killing = threads.submit(_kill_midway, self._cluster, kill, self._all, clock) if kill else None
+            killing = threads.submit(self._kill, kill, at_peak, clock, timeout) if kill else None
             outcomes = [wait.result() for wait in waits]
             return outcomes, clock.now(), killing.result() if killing else None
+
+    def _kill(self, victim: str, at_peak: bool, clock: "_Clock", timeout: float) -> Kill:
+        if at_peak:
+            eventually(lambda: all(each.job_id or each.finished for each in self._all), timeout, "the peak")
+        else:
+            _await_midway(self._cluster, self._all)
+        return _kill_and_start(self._cluster, victim, clock)
 
     def acceptance(self) -> float:
         return max(analyst.accepted_after for analyst in self._all)
@@ -145,8 +162,8 @@ class _Analyst:
         return Outcome(job, clock.now() - self.arrival.at)
 
 
-def _kill_midway(cluster: Cluster, victim: str, analysts: list[_Analyst], clock: _Clock) -> Kill:
-    """Midway is when the first logistic job has made half its round trips. The node is started again at once."""
+def _await_midway(cluster: Cluster, analysts: list[_Analyst]) -> None:
+    """Midway is when the first logistic job has made half its round trips."""
     number, watched = next((n, each) for n, each in enumerate(analysts, 1) if isinstance(each.arrival.job, Logistic))
     eventually(lambda: watched.job_id or watched.finished, 600, "the watched job to be accepted")
     trips = watched.arrival.job.iterations if watched.force.get("loops") == "step" else TRIPS_OF_A_PREDICTION
@@ -156,6 +173,9 @@ def _kill_midway(cluster: Cluster, victim: str, analysts: list[_Analyst], clock:
             if stats["round_trips"] >= trips / 2:
                 break
             time.sleep(0.25)
+
+
+def _kill_and_start(cluster: Cluster, victim: str, clock: _Clock) -> Kill:
     node = LARGEST_LENDER if victim == "largest-lender" else eventually(cluster.leader, 60, "a leader")
     used, at = Usage.of_node(cluster, node), clock.now()
     cluster.kill(node)

@@ -72,6 +72,7 @@ def figures(arrivals: list[Arrival], burst: Burst, pooled: PooledBatch, violatio
         "silent_sites": burst.silent_sites,
         "out_of_memory": burst.out_of_memory,
         "timeline": burst.timeline,
+        "means": burst.means,
         **seen,
     }
 
@@ -90,6 +91,7 @@ def troubled_jobs(result: dict) -> list[str]:
 def troubles(result: dict) -> list[str]:
     nodes = [f"{site} gave no metrics after the burst" for site in result["silent_sites"]]
     nodes += [f"{node} logged an OutOfMemoryError" for node in result["out_of_memory"]]
+    nodes += [f"{lost} means failed or are wrong"] if (lost := result["means"].count(math.inf)) else []
     audits = [f"audit of {site}: {text}" for site, text in result["boundary_violations"].items()]
     return troubled_jobs(result) + nodes + audits
 
@@ -103,6 +105,9 @@ def summary(result: dict) -> list[str]:
         f"{row['p99'] / pooled['seconds']:>12.2f}"
         for name, row in waits.items()
     ]
+    if means := result["means"]:
+        shares = "".join(f"{percentile(means, share):>9.1f}" for share in (0.5, 0.99, 1))
+        lines.append(f"{'means':<10}{len(means):>6}{shares}")
     if kill:
         lines.append(f"killed: {kill['node']} at {kill['at']:.1f} s, serving again {kill['downtime']:.1f} s later")
     return lines + [

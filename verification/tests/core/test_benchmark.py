@@ -16,7 +16,8 @@ from ...benchmarks.burst import figures
 from ...benchmarks.burst.burst import run_burst
 from ...benchmarks.burst.cohorts import Cohort, shared_cohorts
 from ...benchmarks.burst.jobs import LineSearch, Logistic, Newton, Pca, Ridge
-from ...benchmarks.burst.lenders import DATASETS, deal_to_lenders
+from ...benchmarks.burst.lenders import DATASETS, DealtBook, deal_to_lenders
+from ...benchmarks.burst.means import Means
 from ...benchmarks.burst.mixes import CLEANED, FITS, MISSING_SHARE, MIXES, mix
 from ...benchmarks.burst.plot import plot_of_waits
 from ...benchmarks.burst.pooled import pooled_batch
@@ -137,16 +138,19 @@ def test_dealing_the_book_to_other_lenders_keeps_every_cell(tmp_path):
         shares = [np.loadtxt(lender / f"{dataset}.csv", delimiter=",", skiprows=1)[:, 1:] for lender in lenders]
         assert {len(share) for share in shares} == {428, 429}
         np.testing.assert_array_equal(np.vstack(shares), book[dataset])
+    assert np.bincount(DealtBook(book.folder, 7)["lender"][:, 0])[1:].tolist() == [len(share) for share in shares]
 
 
 def test_a_short_burst_has_every_answer_right_and_the_referee_notices_a_wrong_one(consortium, book, seed):
     arrivals = mix("burst", seed, count=40, iterations=12)
     pooled = pooled_batch(book, [arrival.job for arrival in arrivals], reuse=False)
-    burst = run_burst(consortium, arrivals, kill=None, timeout=1200)
+    means = Means(consortium, 41, book["margins"].mean(), timeout=1200)
+    burst = run_burst(consortium, arrivals, kill=None, timeout=1200, means=means)
 
     result = figures.figures(arrivals, burst, pooled, consortium.failed_audits(), len(book["loans"]))
     assert figures.is_clean(result), "\n".join(figures.troubles(result))
     assert 1 <= result["passes_over_largest_lender"] <= consortium.metric("lender-01", "larkspur_site_passes_total")
+    assert result["means"] and not figures.is_clean(result | {"means": [np.inf]})
     assert 1 <= result["most_passes_of_a_job"] and result["lender_microseconds_a_row"] > 0
     assert len("\n".join(figures.summary(result))) < 2000
 

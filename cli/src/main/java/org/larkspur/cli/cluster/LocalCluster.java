@@ -29,6 +29,9 @@ import org.larkspur.site.SiteConfig;
 
 /** A cluster that has been laid out in a folder, whatever of it is running. */
 public final class LocalCluster {
+    /** A warm site takes half a gigabyte, and its warm-up most of a minute of one core. */
+    private static final int MOST_SITES_AT_FULL_SIZE = 20;
+
     private static final Duration SHAPER_START = Duration.ofMinutes(1);
     private static final Duration ORDERLY_STOP = Duration.ofSeconds(3);
     private static final Duration SCANNER_START = Duration.ofSeconds(5);
@@ -249,9 +252,12 @@ public final class LocalCluster {
             return share.applyTo(spark.get().command(folder, name));
         }
         SiteConfig site = SiteConfig.read(node.config());
+        if (layout.conditions().workers().containsKey(name)) {
+            return share.applyTo(SparkProcess.gateway(node.config(), site, node.workersConfig()));
+        }
         return share.applyTo(
-                layout.conditions().workers().containsKey(name)
-                        ? SparkProcess.gateway(node.config(), site, node.workersConfig())
+                layout.sites().size() > MOST_SITES_AT_FULL_SIZE
+                        ? JavaCommand.crowdedSite(node.config(), site)
                         : JavaCommand.site(node.config(), site));
     }
 

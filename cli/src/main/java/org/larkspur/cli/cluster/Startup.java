@@ -28,6 +28,9 @@ public final class Startup {
     private static final Duration WORKERS_LIMIT = Duration.ofMinutes(10);
     private static final int PORT_TRIES = 3;
 
+    /** A site takes far more memory while it imports than afterwards, so a large cluster starts in turns. */
+    private static final int SITES_AT_ONCE = 20;
+
     private final RunFolder folder;
     private final PrintWriter progress;
 
@@ -138,7 +141,14 @@ public final class Startup {
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopStarted));
         try {
             cluster.ensureShaper().ifPresent(shaper -> started.put("the shaper", shaper));
+            progress.println("Waiting for " + layout.sites().size() + " sites to load their data and connect ...");
+            HealthProbe health = new HealthProbe(wiring);
+            List<String> sites = layout.sitesAndDealers();
             for (String node : layout.processes()) {
+                int earlier = sites.indexOf(node) - SITES_AT_ONCE;
+                if (earlier >= 0) {
+                    awaitSite(layout, health, sites.get(earlier));
+                }
                 if (!cluster.isRunning(node)) {
                     started.put(node, cluster.spawn(node));
                 }
@@ -146,8 +156,7 @@ public final class Startup {
             Manifest.write(folder, layout);
             cluster.ensureManifestUpdater()
                     .ifPresent(manifestUpdater -> started.put("the manifest updater", manifestUpdater));
-            progress.println("Waiting for " + layout.sites().size() + " sites to load their data and connect ...");
-            awaitReady(layout, new HealthProbe(wiring));
+            awaitReady(layout, health);
             Manifest.write(folder, layout);
             started.clear();
         } finally {
@@ -156,11 +165,11 @@ public final class Startup {
     }
 
     private void awaitReady(ClusterLayout layout, HealthProbe health) throws IOException, InterruptedException {
-        for (String node : layout.nodes()) {
+        for (String node : layout.coordinators()) {
             await(layout, SILENCE_LIMIT, node + " does not answer", () -> health.of(node) != HealthProbe.State.SILENT);
         }
         for (String site : layout.sitesAndDealers()) {
-            await(layout, IMPORT_LIMIT, site + " is still importing", () -> health.of(site) == HealthProbe.State.READY);
+            awaitSite(layout, health, site);
         }
         for (SparkProcesses spark : layout.sparkClusters()) {
             await(
@@ -177,6 +186,12 @@ public final class Startup {
             }
             return false;
         });
+    }
+
+    private void awaitSite(ClusterLayout layout, HealthProbe health, String site)
+            throws IOException, InterruptedException {
+        await(layout, SILENCE_LIMIT, site + " does not answer", () -> health.of(site) != HealthProbe.State.SILENT);
+        await(layout, IMPORT_LIMIT, site + " is still importing", () -> health.of(site) == HealthProbe.State.READY);
     }
 
     private void await(ClusterLayout layout, Duration limit, String complaint, Polling.Condition condition)

@@ -56,17 +56,32 @@ public final class JavaCommand {
      */
     private static final List<String> INLINE_LESS = List.of("-XX:FreqInlineSize=70", "-XX:InlineSmallCode=1000");
 
+    private static final List<String> SPARING = List.of(
+            "-XX:-UseTransparentHugePages", "-Xms48m", "-Xmn24m", "-XX:MinHeapFreeRatio=10", "-XX:MaxHeapFreeRatio=30");
+
     private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
     private JavaCommand() {}
 
     public static List<String> site(Path file, SiteConfig config) throws IOException {
+        return site(file, config, List.of());
+    }
+
+    /** For one of dozens on a machine. It gives up its warm-up, and the memory that only buys speed. */
+    public static List<String> crowdedSite(Path file, SiteConfig config) throws IOException {
+        List<String> command = new ArrayList<>(
+                List.of("env", "LARKSPUR_WARM_UP=" + System.getenv().getOrDefault("LARKSPUR_WARM_UP", "off")));
+        command.addAll(site(file, config, SPARING));
+        return command;
+    }
+
+    private static List<String> site(Path file, SiteConfig config, List<String> overrides) throws IOException {
         String module = config.partners().isEmpty() ? "site" : "site-masked";
-        return command(siteFlags(config, 0), module, "org.larkspur.site.SiteMain", file);
+        return command(siteFlags(config, 0, overrides), module, "org.larkspur.site.SiteMain", file);
     }
 
     /** @param moreBytes of heap, and as many outside it */
-    static List<String> siteFlags(SiteConfig config, long moreBytes) throws IOException {
+    static List<String> siteFlags(SiteConfig config, long moreBytes, List<String> overrides) throws IOException {
         long heap = moreBytes + config.memoryBytes() + SITE_HEAP_BEYOND_BUDGET;
         List<String> flags = nodeFlags();
         flags.add("-Xmx" + heap / MIB + "m");
@@ -79,6 +94,7 @@ public final class JavaCommand {
         if (Files.isReadable(HUGE_PAGES) && !Files.readString(HUGE_PAGES).contains("[never]")) {
             flags.add("-XX:+UseTransparentHugePages");
         }
+        flags.addAll(overrides);
         flags.addAll(operatorFlags("LARKSPUR_SITE_JAVA_OPTIONS"));
         return flags;
     }

@@ -42,7 +42,7 @@ public final class SparkProcess {
         long driver = DRIVER_BYTES
                 + DRIVER_BYTES_PER_WORKER
                         * WorkersConfig.read(workersFile).workers().size();
-        return command(List.of(), JavaCommand.siteFlags(site, driver), "GatewayMain", siteFile, workersFile);
+        return command(List.of(), JavaCommand.siteFlags(site, driver, List.of()), "GatewayMain", siteFile, workersFile);
     }
 
     public static List<String> master(Path file) throws IOException {
