@@ -14,8 +14,20 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 
-/** A client of one coordinator, which follows no redirect and retries nothing. */
-public record Analyst(HttpClient http, URI api, String token) {
+/**
+ * A client of one coordinator, which retries nothing.
+ *
+ * @param relayed whether a follower may ask the leader. Otherwise an answer shows what that coordinator itself holds
+ */
+public record Analyst(HttpClient http, URI api, String token, boolean relayed) {
+    public Analyst(HttpClient http, URI api, String token) {
+        this(http, api, token, false);
+    }
+
+    public Analyst withRelay() {
+        return new Analyst(http, api, token, true);
+    }
+
     public static final ObjectMapper JSON = new ObjectMapper();
 
     public record Reply(int status, String body, java.net.http.HttpHeaders headers) {
@@ -40,6 +52,9 @@ public record Analyst(HttpClient http, URI api, String token) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(api + path))
                 .timeout(patience.plusSeconds(30))
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+        if (!relayed) {
+            request.header("Larkspur-Relayed", "1");
+        }
         if (token != null) {
             request.header("Authorization", "Bearer " + token);
         }

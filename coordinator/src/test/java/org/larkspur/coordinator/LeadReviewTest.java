@@ -27,7 +27,7 @@ class LeadReviewTest {
                 hearing = List.of(second);
                 await().until(second::leads);
 
-                await().until(() -> first.ada().get("/v1/jobs").status() == 200);
+                await().until(() -> first.ada().withRelay().get("/v1/jobs").status() == 200);
                 assertThat(second.leads()).isTrue();
             } finally {
                 reviews.forEach(LeadReview::close);

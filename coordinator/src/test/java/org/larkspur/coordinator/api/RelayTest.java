@@ -24,7 +24,7 @@ class RelayTest {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
             Node leader = cluster.leader();
             Node follower = followerOf(leader, cluster);
-            Analyst ada = follower.ada();
+            Analyst ada = follower.ada().withRelay();
 
             ada.assertDrawn(ada.complete(1, 5000), 1, 5000);
             Reply accepted = ada.post("/v1/jobs", "{'script': 'hold', 'request_id': 'r'}");
@@ -32,8 +32,10 @@ class RelayTest {
             assertThat(accepted.headers().firstValue("Location")).contains("/v1/jobs/" + held);
             assertThat(leader.ada().submit("{'script': 'hold', 'request_id': 'r'}"))
                     .isEqualTo(held);
-            assertThat(follower.as("bob").get("/v1/jobs/" + held).errorCode()).isEqualTo("NOT_FOUND");
-            assertThat(follower.as("mallory").get("/v1/jobs").status()).isEqualTo(401);
+            assertThat(follower.as("bob").withRelay().get("/v1/jobs/" + held).errorCode())
+                    .isEqualTo("NOT_FOUND");
+            assertThat(follower.as("mallory").withRelay().get("/v1/jobs").status())
+                    .isEqualTo(401);
             assertThat(ada.put("/v1/operator/analysts/bob/priority", "{'priority': 3}")
                             .body())
                     .isEqualTo(leader.ada()
@@ -58,7 +60,7 @@ class RelayTest {
     void aWaitOnALeaderThatFallsSilentEndsWithTheElection(@TempDir Path folder) throws IOException {
         try (Coordinators cluster = new Coordinators(folder, 3)) {
             Node leader = cluster.leader();
-            Analyst ada = followerOf(leader, cluster).ada();
+            Analyst ada = followerOf(leader, cluster).ada().withRelay();
             String held = ada.submit("{'script': 'hold'}");
 
             leader.cut(true);
@@ -70,7 +72,7 @@ class RelayTest {
 
     private static Node followerOf(Node leader, Coordinators cluster) {
         Node follower = cluster.others(leader).getLast();
-        await().until(() -> follower.ada().get("/v1/jobs").status(), status -> status != 503);
+        await().until(() -> follower.ada().withRelay().get("/v1/jobs").status(), status -> status != 503);
         return follower;
     }
 }

@@ -59,9 +59,12 @@ class FailoverTest {
         follower.ada().assertDrawn(done, 1, 10);
         for (String path : List.of("/v1/jobs/unknown", "/v1/jobs", "/v1/datasets", "/v1/jobs?limit=x")) {
             Reply direct = first.ada().get(path);
-            assertThat(follower.ada().get(path)).extracting(Reply::status).isEqualTo(direct.status());
+            assertThat(follower.ada().get(path).status()).isIn(503, 400);
+            assertThat(follower.ada().withRelay().get(path))
+                    .extracting(Reply::status)
+                    .isEqualTo(direct.status());
         }
-        assertThat(follower.ada().job(held).get("id").asText()).isEqualTo(held);
+        assertThat(follower.ada().withRelay().job(held).get("id").asText()).isEqualTo(held);
     }
 
     @Test

@@ -229,11 +229,11 @@ class LostDiskTest {
         node.start();
     }
 
-    /** On the way the node may redirect or be unavailable, but it must never deny the job. */
+    /** On the way the node may be unavailable, but it must never deny the job. */
     static void awaitServed(Node node, String id) {
         await().atMost(Coordinators.PATIENCE).until(() -> {
             int status = node.ada().get("/v1/jobs/" + id).status();
-            assertThat(status).isIn(200, 307, 503);
+            assertThat(status).isIn(200, 503);
             return status == 200;
         });
     }
