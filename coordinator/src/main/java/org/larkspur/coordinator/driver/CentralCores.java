@@ -12,6 +12,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.larkspur.accuracy.ReplySource;
 import org.larkspur.language.value.MemoryAccount;
+import org.larkspur.planner.budget.PlanningBudget;
 
 /**
  * Lets only as many jobs do long stretches of arithmetic at once as there are cores. If hundreds shared them evenly, all would
@@ -57,6 +58,10 @@ final class CentralCores {
         private final Condition wake = lock.newCondition();
         private final MemoryAccount memory;
         private long since = System.nanoTime();
+
+        /** On a busy machine a short stretch can take long, and must not then queue behind the long ones. */
+        private long cpuAtStretch = PlanningBudget.cpuNanos();
+
         private long computed;
         private long place;
 
@@ -72,7 +77,8 @@ final class CentralCores {
             if (cells > 0
                     && Thread.currentThread() == thread
                     && !admitted
-                    && System.nanoTime() - since >= shortStretch) {
+                    && System.nanoTime() - since >= shortStretch
+                    && PlanningBudget.cpuNanos() - cpuAtStretch >= shortStretch) {
                 awaitCore();
             }
             memory.hold(part, cells);
@@ -100,6 +106,7 @@ final class CentralCores {
                     return sites.answer(round);
                 } finally {
                     admitted = false;
+                    cpuAtStretch = PlanningBudget.cpuNanos();
                     since = System.nanoTime();
                 }
             };

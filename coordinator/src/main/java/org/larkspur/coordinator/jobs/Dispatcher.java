@@ -141,6 +141,11 @@ final class Dispatcher {
         startWhatFits();
     }
 
+    synchronized void noteShort(JobId id) {
+        queue.noteShort(id);
+        startWhatFits();
+    }
+
     /** Records the failure first and stops the thread second, so the job ends at once whatever the thread is at. */
     void fail(JobId id, JobError failure) {
         JobDocuments.fail(leaderTerm, id, progress(id).failed(failure));

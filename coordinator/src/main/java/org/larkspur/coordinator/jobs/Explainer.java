@@ -1,7 +1,5 @@
 package org.larkspur.coordinator.jobs;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -10,17 +8,13 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.larkspur.algebra.LarkspurException;
-import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.planner.Explanation;
 import org.larkspur.planner.budget.PlanningBudget;
 
 /** Runs {@link Engine#explain}, which is all arithmetic, on a few threads with room for deep scripts. */
 final class Explainer implements AutoCloseable {
-    private static final int MAX_PENDING = 4000;
-
     private final Engine engine;
-    private final int threads = Math.max(2, Runtime.getRuntime().availableProcessors());
     private final ExecutorService workers = Executors.newCachedThreadPool(Thread.ofPlatform()
             .name("explain-", 1)
             .stackSize(Attempt.STACK_BYTES)
@@ -29,10 +23,8 @@ final class Explainer implements AutoCloseable {
     /** Not the running jobs' memory, for which a submission might wait for hours. */
     private final JobMemory memory = new JobMemory(Runtime.getRuntime().maxMemory() / 16);
 
-    private final Semaphore places = new Semaphore(MAX_PENDING);
-    private final Semaphore turns = new Semaphore(threads, true);
-    /** One analyst can take half the threads at most, and so never stands between the others and their turn. */
-    private final Map<AnalystId, Semaphore> shares = new ConcurrentHashMap<>();
+    private final PlanningQueue queue =
+            new PlanningQueue(Math.max(2, Runtime.getRuntime().availableProcessors()), System::nanoTime);
 
     Explainer(Engine engine) {
         this.engine = engine;
@@ -40,11 +32,10 @@ final class Explainer implements AutoCloseable {
 
     /** @throws LarkspurException if the engine refuses the script */
     Explanation explain(JobRequest request) throws InterruptedException {
-        Semaphore share = shares.computeIfAbsent(request.submission().analyst(), _ -> new Semaphore(threads / 2, true));
-        try (Permit _ = Permit.ifFree(places);
-                Permit _ = Permit.await(share);
-                Permit _ = Permit.await(turns)) {
-            return run(request);
+        try (PlanningQueue.Turn turn =
+                queue.join(request.submission().analyst(), request.submission().script())) {
+            turn.await();
+            return run(request, turn);
         }
     }
 
@@ -53,14 +44,17 @@ final class Explainer implements AutoCloseable {
         workers.shutdownNow();
     }
 
-    private Future<Explanation> begin(JobRequest request, Semaphore working) {
+    private Future<Explanation> begin(JobRequest request, PlanningQueue.Turn turn, Semaphore working) {
         try {
             return workers.submit(() -> {
+                long began = PlanningBudget.cpuNanos();
                 try (Permit _ = Permit.await(working);
                         JobMemory.Account account =
                                 memory.open(request.submission().analyst(), () -> 0)) {
                     return account.run(
                             () -> engine.explain(request.submission(), request.options()), () -> {}, () -> {});
+                } finally {
+                    turn.took(PlanningBudget.cpuNanos() - began);
                 }
             });
         } catch (OutOfMemoryError _) {
@@ -68,9 +62,9 @@ final class Explainer implements AutoCloseable {
         }
     }
 
-    private Explanation run(JobRequest request) throws InterruptedException {
+    private Explanation run(JobRequest request, PlanningQueue.Turn turn) throws InterruptedException {
         Semaphore working = new Semaphore(1);
-        Future<Explanation> plan = begin(request, working);
+        Future<Explanation> plan = begin(request, turn, working);
         try {
             // A second at a time, so that a pause of the whole process is not held against the script.
             for (long second = 0; second < PlanningBudget.TIME_LIMIT.toSeconds(); second++) {
@@ -95,13 +89,6 @@ final class Explainer implements AutoCloseable {
     }
 
     private record Permit(Semaphore from) implements AutoCloseable {
-        static Permit ifFree(Semaphore semaphore) {
-            if (!semaphore.tryAcquire()) {
-                throw new Overloaded("too many scripts are waiting to be checked");
-            }
-            return new Permit(semaphore);
-        }
-
         static Permit await(Semaphore semaphore) throws InterruptedException {
             semaphore.acquire();
             return new Permit(semaphore);

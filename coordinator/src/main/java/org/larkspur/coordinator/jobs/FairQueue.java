@@ -22,12 +22,13 @@ import org.larkspur.coordinator.federation.Availability;
  * Decides which job runs next: one of the highest priority, and of those the oldest of the analyst who has the fewest running.
  * So that no job waits for ever, one that has waited ten minutes takes every tenth place, whatever its priority.
  * A job that needs a missing site is passed over, and one that is running gives up its place if another can use it. So it is
- * with a slow site's jobs, but only within a priority. Not thread-safe.
+ * with a slow site's jobs, but only within a priority. When all places are taken, a tenth as many again are open to short jobs. Not thread-safe.
  */
 final class FairQueue {
     /** Bounds the jobs that start out of turn, only to fail. */
     private static final int MOST_JOBS_TO_A_PLACE = 2;
 
+    private static final int PLACES_FOR_A_SPARE_ONE = 10;
     private static final int PLACES_IN_A_ROUND = 10;
     static final Duration LONG_WAIT = Duration.ofMinutes(10);
 
@@ -44,6 +45,8 @@ final class FairQueue {
     private final LinkedHashMap<AnalystId, Share> shares = new LinkedHashMap<>();
 
     private final Map<JobId, Long> addedAt = new HashMap<>();
+    private final Set<JobId> shortJobs = new HashSet<>();
+    private final Set<JobId> inSparePlaces = new HashSet<>();
     private final LongSupplier nanos;
     private Map<JobId, Availability> availability = Map.of();
     private int running;
@@ -62,9 +65,16 @@ final class FairQueue {
         waiting++;
     }
 
+    /** For a job that has been added. */
+    void noteShort(JobId job) {
+        if (addedAt.containsKey(job)) {
+            shortJobs.add(job);
+        }
+    }
+
     /** Takes a job that may start, and counts it as running. */
     Optional<JobId> next() {
-        return nextInTurn().or(this::nextToFail).map(next -> start(next.analyst, next.job));
+        return nextInTurn().or(this::nextShort).or(this::nextToFail).map(next -> start(next.analyst, next.job));
     }
 
     /** Replaces what was known of the jobs' sites. A job that is not listed comes after those that are known to get on. */
@@ -87,7 +97,7 @@ final class FairQueue {
             found.addAll(own);
             wanted += Math.clamp(free + own.size(), 0L, able);
         }
-        long lacking = wanted == 0 ? 0 : wanted - (limits.running() - running) - found.size();
+        long lacking = wanted == 0 ? 0 : wanted - freePlaces() - found.size();
         found.addAll(shares.keySet().stream()
                 .flatMap(analyst -> heldUp(analyst, ofAll))
                 .filter(job -> !found.contains(job))
@@ -118,11 +128,27 @@ final class FairQueue {
     }
 
     private Optional<Candidate> nextInTurn() {
-        if (running >= limits.running()) {
+        if (freePlaces() <= 0) {
             return Optional.empty();
         }
         return first(limits.runningPerAnalyst(), job -> availability.get(job) == Availability.AVAILABLE || isSlow(job))
                 .or(() -> first(limits.runningPerAnalyst(), job -> !availability.containsKey(job)));
+    }
+
+    private int freePlaces() {
+        return limits.running() - running + inSparePlaces.size();
+    }
+
+    private Optional<Candidate> nextShort() {
+        if (shortJobs.isEmpty() || inSparePlaces.size() >= limits.running() / PLACES_FOR_A_SPARE_ONE) {
+            return Optional.empty();
+        }
+        Optional<Candidate> next = first(
+                limits.runningPerAnalyst() + limits.runningPerAnalyst() / PLACES_FOR_A_SPARE_ONE,
+                job -> shortJobs.contains(job)
+                        && availability.getOrDefault(job, Availability.AVAILABLE) == Availability.AVAILABLE);
+        next.ifPresent(found -> inSparePlaces.add(found.job));
+        return next;
     }
 
     /** A job whose site is unreachable will fail at once, and should not have to wait for that. */
@@ -169,6 +195,7 @@ final class FairQueue {
     /** For a job that could not start after all, or has given up its place. It keeps its turn. */
     void putBack(AnalystId analyst, JobId job) {
         Share share = shares.get(analyst);
+        inSparePlaces.remove(job);
         share.running.remove(job);
         share.waiting.addFirst(job);
         running--;
@@ -182,6 +209,8 @@ final class FairQueue {
             return;
         }
         addedAt.remove(job);
+        shortJobs.remove(job);
+        inSparePlaces.remove(job);
         waiting -= share.waiting.remove(job) ? 1 : 0;
         running -= share.running.remove(job) ? 1 : 0;
         if (unfinished(analyst) == 0) {

@@ -40,6 +40,12 @@ public final class Jobs implements Leadership, AutoCloseable {
     private static final JobError CANCELLED =
             new JobError(ErrorCode.CANCELLED, "the job was cancelled", "Submit it again to run it.");
 
+    private static final int TRIPS_OF_A_SHORT_JOB = 8;
+    private static final int BYTES_OF_A_SHORT_JOB = 1 << 20;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Planned(byte[] document, boolean isShort) {}
+
     private final Ledger ledger;
     private final Engine engine;
     private final JobLimits limits;
@@ -126,17 +132,28 @@ public final class Jobs implements Leadership, AutoCloseable {
         leading.checkRoomFor(analyst);
         documents.checkRoomForJob(analyst);
         JobId id = new JobId(UUID.randomUUID().toString());
-        JobDocuments.accept(leading.leaderTerm(), id, requestId, request, planOf(request));
+        Planned plan = planOf(request);
+        JobDocuments.accept(leading.leaderTerm(), id, requestId, request, plan.document);
         LOG.info("job {}: accepted from {}", id, analyst);
         leading.enqueue(List.of(ledger.job(id).orElseThrow()));
+        if (plan.isShort) {
+            leading.noteShort(id);
+        }
         return id;
     }
 
     /** A repeat keeps the first run's plan, since today's catalog may lack its columns. */
-    private byte[] planOf(JobRequest request) throws IOException, InterruptedException {
+    private Planned planOf(JobRequest request) throws IOException, InterruptedException {
         Repeat repeat = request.submission().repeats();
         Optional<byte[]> first = repeat == null ? Optional.empty() : documents.plan(new JobId(repeat.job()));
-        return first.isPresent() ? first.get() : JobDocuments.encodePlan(explain(request));
+        if (first.isPresent()) {
+            return new Planned(first.get(), false);
+        }
+        Explanation plan = explain(request);
+        return new Planned(
+                JobDocuments.encodePlan(plan),
+                plan.estimate().roundTrips() <= TRIPS_OF_A_SHORT_JOB
+                        && plan.estimate().bytesFromSites() <= BYTES_OF_A_SHORT_JOB);
     }
 
     /** @throws LarkspurException if the script is refused */

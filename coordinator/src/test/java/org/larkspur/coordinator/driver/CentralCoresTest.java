@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.larkspur.accuracy.Asker;
 import org.larkspur.accuracy.Round;
 import org.larkspur.language.value.MemoryAccount;
@@ -39,6 +40,17 @@ class CentralCoresTest {
     @Test
     void aShortStretchNeedsNoCore() throws InterruptedException {
         bothAreServed(new CentralCores(1, FOR_EVER, FOR_EVER));
+    }
+
+    @Test
+    @Timeout(60)
+    void aStretchIsMeasuredByItsWorkAndNotByItsWaitForTheProcessor() throws InterruptedException {
+        CentralCores cores = new CentralCores(0, Duration.ofMillis(200), FOR_EVER);
+        try (CentralCores.Share share = cores.shareOf(memory)) {
+            Thread.sleep(250);
+            share.hold("short", 1);
+        }
+        assertThat(served).containsExactly("short");
     }
 
     @Test

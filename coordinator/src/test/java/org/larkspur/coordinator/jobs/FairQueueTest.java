@@ -29,6 +29,29 @@ class FairQueueTest {
     private final Map<JobId, Availability> sites = new HashMap<>();
 
     @Test
+    void shortJobsHaveATenthMorePlacesAndTakeNoneFromTheLongOnes() {
+        FairQueue full = new FairQueue(new JobLimits(10, 10, 100, 100, 9, Duration.ofDays(1)), (_, _) -> 0, nanos::get);
+        AnalystId ada = new AnalystId("ada");
+        AnalystId bob = new AnalystId("bob");
+        for (int i = 0; i < 10; i++) {
+            full.add(ada, new JobId("long" + i));
+            assertThat(full.next()).isPresent();
+        }
+        for (String name : List.of("waiting", "mean1", "mean2")) {
+            full.add(bob, new JobId(name));
+        }
+        full.noteShort(new JobId("mean1"));
+        full.noteShort(new JobId("mean2"));
+
+        assertThat(full.next()).contains(new JobId("mean1"));
+        assertThat(full.next()).isEmpty();
+        full.remove(ada, new JobId("long0"));
+        assertThat(full.next()).contains(new JobId("waiting"));
+        full.remove(bob, new JobId("mean1"));
+        assertThat(full.next()).contains(new JobId("mean2"));
+    }
+
+    @Test
     void anAnalystsDelayedJobsGiveTheirPlacesOnlyToJobsThatCanGetOn() {
         assertThat(submit(DELAYED, "ada1", "ada2", "ada3")).containsExactly("ada1", "ada2");
         assertThat(submit(AVAILABLE, "ada4", "ada5", "ada6")).containsExactly("ada4", "ada5");

@@ -78,7 +78,8 @@ public final class PlanningBudget {
         return left <= 0;
     }
 
-    private static long cpuNanos() {
+    /** That this thread has had. */
+    public static long cpuNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
