@@ -9,7 +9,7 @@ import org.larkspur.language.Rounding;
 import org.larkspur.planner.Reply;
 
 /**
- * The sites' cells added up, always in the same order and with the rounding errors carried along.
+ * The sites' cells added up exactly, and rounded once.
  *
  * @param magnitudes for each cell, the size of what was added; zero where the sum is exact, as a count is, and
  *     infinite where it may have overflowed
@@ -30,34 +30,23 @@ public record Total(Matrix sum, double[] magnitudes, Optional<Matrix> balances) 
 
     /** @param cancelled the sizes of terms that cancelled before they got into the parts */
     public static Total of(List<Matrix> parts, List<Matrix> cancelled) {
-        Matrix first = parts.getFirst();
-        double[] sums = new double[first.values().length];
-        double[] errors = new double[sums.length];
-        double[] magnitudes = new double[sums.length];
-        double[] fractions = new double[sums.length];
-        for (Matrix part : parts) {
-            double[] cells = part.values();
-            for (int i = 0; i < sums.length; i++) {
-                double next = sums[i] + cells[i];
-                double taken = next - sums[i];
-                errors[i] += (sums[i] - (next - taken)) + (cells[i] - taken);
-                sums[i] = next;
-                magnitudes[i] += Double.isFinite(cells[i]) ? Math.abs(cells[i]) : 0;
-                fractions[i] += Math.abs(cells[i] - Math.rint(cells[i]));
-            }
-        }
-        for (Matrix sizes : cancelled) {
-            Arrays.setAll(magnitudes, i -> magnitudes[i] + sizes.values()[i]);
-        }
+        RunningTotal running =
+                new RunningTotal(parts.getFirst().rows(), parts.getFirst().cols());
+        parts.forEach(part -> running.add(part.values()));
+        return running.total(cancelled);
+    }
+
+    /** @param fractional for each cell, whether any of its parts was not a whole number */
+    static Total of(Matrix sum, double[] magnitudes, boolean[] fractional) {
+        double[] sums = sum.values();
         double[] balances = new double[sums.length];
         for (int i = 0; i < sums.length; i++) {
-            sums[i] += Double.isFinite(sums[i]) ? errors[i] : 0;
-            if (fractions[i] == 0 && magnitudes[i] < LARGEST_SURE_INTEGER) {
+            if (!fractional[i] && magnitudes[i] < LARGEST_SURE_INTEGER) {
                 balances[i] = SafeRange.cancels(sums[i], magnitudes[i]) ? magnitudes[i] : 0;
                 magnitudes[i] = 0;
             }
         }
-        return new Total(new Matrix(first.rows(), first.cols(), sums), magnitudes).withBalances(balances);
+        return new Total(sum, magnitudes).withBalances(balances);
     }
 
     /**

@@ -37,16 +37,15 @@ class AnswerMemoryTest {
     }
 
     @Test
-    void aTableIsChargedEachTimeAndSharedOnlyByJobsThatAskTogether(@TempDir Path root) throws Exception {
+    void aTableIsChargedEachTimeAndOnceForAllWhoHoldTheSameSum(@TempDir Path root) throws Exception {
         try (Simulation world = new Simulation(root).started()) {
             Account first = charged(world, "first", TABLE);
-            Account together = charged(world, "together", TABLE);
             world.advance(10);
             Account later = charged(world, "later", TABLE);
 
+            assertThat(later.shared).isEqualTo(first.shared).hasSize(1);
             assertThat(later.shared.values())
-                    .containsExactly((long) LENDERS * (TestSite.COLS + 1) * (TestSite.COLS + 1));
-            assertThat(together.shared).isEqualTo(first.shared).hasSize(1).isNotEqualTo(later.shared);
+                    .allMatch(cells -> cells >= 4L * (TestSite.COLS + 1) * (TestSite.COLS + 1));
         }
     }
 
@@ -62,6 +61,7 @@ class AnswerMemoryTest {
         Account account = new Account();
         Federation sites = world.finish(world.begin(() -> ScopedValue.where(MemoryAccount.OF_JOB, account)
                 .call(() -> world.hub().open(Questions.attempt(job), Questions.SUBMISSION, Set.of(LOANS)))));
+        sites.addAnswersAsTheyArrive();
         world.ask(sites, work);
         return account;
     }

@@ -20,6 +20,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.coordinator.sums.CellSum;
 import org.larkspur.language.value.MemoryAccount;
 import org.larkspur.protocol.codec.EncodedWork;
 
@@ -73,13 +74,18 @@ final class DividedSteps implements Federation {
     }
 
     private static long mostCellsOf(Fragment fragment) {
-        return (fragment instanceof Fragment.Moments ? 1L : 2L) * fragment.resultRows() * fragment.resultCols();
+        return (fragment instanceof Fragment.Moments ? 1L : 2L) * cellsOf(fragment);
+    }
+
+    private static long cellsOf(Fragment fragment) {
+        return (long) fragment.resultRows() * fragment.resultCols();
     }
 
     private final class Step {
         private final Map<SiteId, Work> whole;
         private final Map<SiteId, Map<Lineage, Answer>> answers = new HashMap<>();
         private final Map<Work, Set<Lineage>> retainedBetweenParts = new IdentityHashMap<>();
+        private final Set<Answer> counted = new HashSet<>();
         private long cellsAnswered;
         private int refusedAlone;
         private boolean divided;
@@ -143,6 +149,8 @@ final class DividedSteps implements Federation {
                             .put(asked.get(i).lineage(), replies.get(i));
                     if (replies.get(i) == Refusal.TOO_LARGE) {
                         tooLarge.add(asked.get(i).lineage());
+                    } else if (replies.get(i) instanceof Answer.StandIn sum) {
+                        cellsAnswered += counted.add(sum) ? CellSum.ARRAYS * cellsOf(asked.get(i)) : 0;
                     } else {
                         cellsAnswered += mostCellsOf(asked.get(i));
                     }

@@ -2,6 +2,7 @@ package org.larkspur.coordinator.driver;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -11,6 +12,8 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.sums.CellSum;
+import org.larkspur.coordinator.sums.TableSum;
 
 /** One answer from each of some sites to one fragment, all from one try of one step. */
 record Partials(Fragment fragment, List<SiteId> sites, List<Answer> answers) {
@@ -33,14 +36,29 @@ record Partials(Fragment fragment, List<SiteId> sites, List<Answer> answers) {
         return answers.stream().map(answer -> ((Cells) answer).values()).toList();
     }
 
-    /** The likely sizes of the sums that cancelled within a site, from the sites that had any. */
-    List<Matrix> cancelled() {
-        return answers.stream()
-                .flatMap(answer -> ((Cells) answer).cancelled().stream())
-                .toList();
+    CellSum cellSum() {
+        if (answers.getFirst() instanceof CellSum sum) {
+            requireOfAllSites(sum.sites());
+            return sum;
+        }
+        CellSum sum = new CellSum(fragment);
+        IntStream.range(0, sites.size()).forEach(i -> sum.add(sites.get(i), (Cells) answers.get(i)));
+        return sum;
     }
 
-    List<MomentTable> tables() {
-        return answers.stream().map(MomentTable.class::cast).toList();
+    TableSum tableSum() {
+        if (answers.getFirst() instanceof TableSum sum) {
+            requireOfAllSites(sum.sites());
+            return sum;
+        }
+        TableSum sum = new TableSum((Fragment.Moments) fragment);
+        IntStream.range(0, sites.size()).forEach(i -> sum.add(sites.get(i), i, (MomentTable) answers.get(i)));
+        return sum;
+    }
+
+    private void requireOfAllSites(Set<SiteId> added) {
+        if (!added.equals(Set.copyOf(sites)) || answers.stream().distinct().count() > 1) {
+            throw new IllegalStateException("a sum over " + added + " was taken for one over " + sites);
+        }
     }
 }

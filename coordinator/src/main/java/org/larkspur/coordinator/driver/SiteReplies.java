@@ -24,6 +24,7 @@ final class SiteReplies implements ReplySource {
     private final KeptValueTracker keeping = new KeptValueTracker();
 
     SiteReplies(Federation federation, Combine combine) {
+        federation.addAnswersAsTheyArrive();
         this.federation = new DividedSteps(federation);
         this.combine = combine;
         this.groups = new SiteGroups(federation.catalog());

@@ -26,6 +26,9 @@ public interface Federation extends AutoCloseable {
      */
     Map<SiteId, List<Answer>> exchange(Map<SiteId, Work> work) throws InterruptedException;
 
+    /** From now on the sum of all the sites' answers to a fragment may {@linkplain Answer.StandIn stand in} for each. */
+    default void addAnswersAsTheyArrive() {}
+
     /** Safe to call from any thread. */
     Traffic traffic();
 

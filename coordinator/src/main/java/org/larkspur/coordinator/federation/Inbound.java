@@ -145,15 +145,12 @@ final class Inbound implements Link.Listener {
                                     ? Optional.of(Matrices.decode(answer.getCancelled()))
                                     : Optional.empty()));
                 case MOMENTS -> answers.add(copies.keep(member.site(), answer.getMoments()));
-                case CONFIRMED ->
-                    copies.confirmed(member.site(), answer.getConfirmed()).ifPresent(answers::add);
+                case CONFIRMED -> answers.add(copies.confirmed(member.site(), answer.getConfirmed()));
                 case REFUSED -> answers.add(Refusal.valueOf(answer.getRefused()));
                 case FORGOTTEN -> answers.add(new Answer.Forgotten());
                 case KIND_NOT_SET -> throw new IllegalArgumentException("an answer of no kind");
             }
         }
-        return answers.size() < reply.getAnswers().getEachCount()
-                ? new SiteReply.CopyLost()
-                : new SiteReply.Answered(new DataVersion(reply.getVersion()), answers, reply.getReusedList());
+        return new SiteReply.Answered(new DataVersion(reply.getVersion()), answers, reply.getReusedList());
     }
 }

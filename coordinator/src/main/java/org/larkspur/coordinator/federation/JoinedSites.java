@@ -114,6 +114,11 @@ final class JoinedSites implements Federation {
     }
 
     @Override
+    public void addAnswersAsTheyArrive() {
+        pinned.addAnswersAsTheyArrive();
+    }
+
+    @Override
     public long sessionsOf(SiteId site) {
         return pinned.sessionsOf(site);
     }

@@ -1,7 +1,5 @@
 package org.larkspur.coordinator.federation;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import org.larkspur.algebra.Lru;
@@ -10,7 +8,10 @@ import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.codec.MomentTables;
 
-/** The tables of moments that sites have sent, by digest, so that each crosses its link once. */
+/**
+ * The tables of moments that sites have sent lately, by digest. A {@linkplain TableSums sum} that is kept needs none of them. They
+ * spare the other sites' links when one site publishes, or a job leaves one out.
+ */
 final class MomentCopies {
     private static final int ENTRY_BYTES = 512;
 
@@ -19,22 +20,17 @@ final class MomentCopies {
 
     private final Lru<Key, MomentTable> copies;
 
-    /** Also those that have made room, but that a job still holds and has paid for. */
-    private final Cache<Key, MomentTable> held =
-            Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
-
     MomentCopies(long maxBytes) {
         this.copies = new Lru<>(maxBytes, MomentCopies::sizeOf);
     }
 
-    /** The same object for the same bytes, for as long as it is kept here or by a job. */
-    MomentTable keep(SiteId site, ByteString encoded) {
+    SentTable keep(SiteId site, ByteString encoded) {
         Key key = new Key(site, MomentTables.digest(encoded));
-        return find(key).orElseGet(() -> add(key, held.get(key, _ -> MomentTables.decode(encoded))));
+        return new SentTable(key.digest, find(key).or(() -> Optional.of(add(key, MomentTables.decode(encoded)))));
     }
 
-    Optional<MomentTable> confirmed(SiteId site, ByteString digest) {
-        return find(new Key(site, digest));
+    SentTable confirmed(SiteId site, ByteString digest) {
+        return new SentTable(digest, find(new Key(site, digest)));
     }
 
     private synchronized Optional<MomentTable> find(Key key) {

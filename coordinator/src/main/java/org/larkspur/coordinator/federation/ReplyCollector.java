@@ -17,6 +17,13 @@ import org.larkspur.algebra.id.Stamp;
  * it is the only source of a {@link Complete}: so replies whose stamps differ can never be combined.
  */
 final class ReplyCollector {
+    /** Sees each site's reply once, as it arrives, and gives what is kept of it. Its calls do not overlap. */
+    interface Intake {
+        SiteReply.Outcome of(SiteId site, SiteReply.Outcome outcome);
+    }
+
+    static final Intake AS_THEY_ARE = (_, outcome) -> outcome;
+
     sealed interface End {}
 
     static final class Complete implements End {
@@ -42,6 +49,7 @@ final class ReplyCollector {
     record Deposed() implements End {}
 
     private final Stamp stamp;
+    private final Intake intake;
     private final Set<SiteId> sites;
     private final SortedMap<SiteId, SiteReply.Outcome> outcomes = new TreeMap<>();
     private final Set<SiteId> busy = new HashSet<>();
@@ -51,6 +59,11 @@ final class ReplyCollector {
     private volatile CompletableFuture<End> news = new CompletableFuture<>();
 
     ReplyCollector(Stamp stamp, Set<SiteId> sites) {
+        this(stamp, sites, AS_THEY_ARE);
+    }
+
+    ReplyCollector(Stamp stamp, Set<SiteId> sites, Intake intake) {
+        this.intake = intake;
         this.stamp = stamp;
         this.sites = Set.copyOf(sites);
     }
@@ -121,7 +134,7 @@ final class ReplyCollector {
             (sendAgain ? inviting : turnedAway).add(site);
             news.complete(new Deferred());
         } else {
-            outcomes.put(site, outcome);
+            outcomes.put(site, intake.of(site, outcome));
             if (outcomes.size() == sites.size()) {
                 finish(new Complete(outcomes));
             }

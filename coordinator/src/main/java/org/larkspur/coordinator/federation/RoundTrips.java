@@ -35,6 +35,11 @@ final class RoundTrips {
         default Optional<ByteString> keepingPlace(SiteId site, Wire.Stamp stamp) {
             return Optional.empty();
         }
+
+        /** Called before each try. */
+        default ReplyCollector.Intake beginTry() throws InterruptedException {
+            return ReplyCollector.AS_THEY_ARE;
+        }
     }
 
     private final Hub hub;
@@ -68,10 +73,6 @@ final class RoundTrips {
 
     long term() {
         return term;
-    }
-
-    long nanos() {
-        return hub.clock().nanos();
     }
 
     long termAt(SiteId site) {
@@ -163,7 +164,7 @@ final class RoundTrips {
         int broken = 0;
         for (int tryNumber = 1; broken < MAX_BROKEN_TRIES && tryNumber < Resumption.TRIES_PER_LEADER; tryNumber++) {
             Stamp stamp = new Stamp(attempt, step, resumption * Resumption.TRIES_PER_LEADER + tryNumber);
-            ReplyCollector collector = begin(stamp, sites);
+            ReplyCollector collector = begin(stamp, sites, request.beginTry());
             send(stamp, sites, request, inFull);
             long sentAt = hub.clock().nanos();
             for (int asks = 1; !together && collector.await() instanceof ReplyCollector.Deferred; asks++) {
@@ -216,7 +217,8 @@ final class RoundTrips {
         List<SiteId> lost = complete.outcomes().keySet().stream()
                 .filter(site -> complete.outcomes().get(site) instanceof SiteReply.CopyLost)
                 .toList();
-        if (!lost.isEmpty() && !inFull.addAll(lost)) {
+        boolean blameless = complete.outcomes().containsValue(new SiteReply.CopyLost(true));
+        if (!lost.isEmpty() && !inFull.addAll(lost) && !blameless) {
             throw RoundTripFailures.misbehaved(lost.getFirst());
         }
         return lost.isEmpty();
@@ -259,8 +261,9 @@ final class RoundTrips {
      * The collector is in place before anything is checked or sent. So whatever happens to a link, a site or the leadership
      * is either seen here, or reported to the collector.
      */
-    private ReplyCollector begin(Stamp stamp, Set<SiteId> sites) throws InterruptedException {
-        ReplyCollector collector = new ReplyCollector(stamp, sites);
+    private ReplyCollector begin(Stamp stamp, Set<SiteId> sites, ReplyCollector.Intake intake)
+            throws InterruptedException {
+        ReplyCollector collector = new ReplyCollector(stamp, sites, intake);
         open = collector;
         if (Thread.interrupted() || hub.term() != term) {
             throw RoundTripFailures.deposed();

@@ -41,6 +41,10 @@ record SiteReply(SiteId site, Stamp stamp, Outcome outcome, int bytes) {
     /** @param sendAgain the answer to a request that only kept its place, once its turn has come */
     record Busy(boolean sendAgain) implements Outcome {}
 
-    /** The site confirmed a table of moments of which the coordinator no longer has a copy. */
-    record CopyLost() implements Outcome {}
+    /**
+     * The site confirmed a table of moments of which the coordinator no longer has a copy.
+     *
+     * @param blameless it may have sent the table whole, but the sum that jobs share holds other bits
+     */
+    record CopyLost(boolean blameless) implements Outcome {}
 }

@@ -42,6 +42,11 @@ record WatchedFederation(Federation sites, RecoveryLog log, AttemptTimer timer, 
     }
 
     @Override
+    public void addAnswersAsTheyArrive() {
+        sites.addAnswersAsTheyArrive();
+    }
+
+    @Override
     public long sessionsOf(SiteId site) {
         return sites.sessionsOf(site);
     }

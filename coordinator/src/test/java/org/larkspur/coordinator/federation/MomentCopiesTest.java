@@ -18,10 +18,11 @@ class MomentCopiesTest {
 
     @Test
     void noSiteCanConfirmWhatOnlyAnotherHasSent() {
-        MomentTable kept = copies.keep(SITE, table(1));
-        assertThat(copies.keep(SITE, table(1))).isSameAs(kept);
-        assertThat(copies.confirmed(SITE, MomentTables.digest(table(1)))).containsSame(kept);
-        assertThat(copies.confirmed(new SiteId("lender-02"), MomentTables.digest(table(1))))
+        MomentTable kept = copies.keep(SITE, table(1)).copy().orElseThrow();
+        assertThat(copies.keep(SITE, table(1)).copy()).containsSame(kept);
+        assertThat(copies.confirmed(SITE, MomentTables.digest(table(1))).copy()).containsSame(kept);
+        assertThat(copies.confirmed(new SiteId("lender-02"), MomentTables.digest(table(1)))
+                        .copy())
                 .isEmpty();
     }
 
@@ -30,15 +31,9 @@ class MomentCopiesTest {
         Stream.of(1, 2, 1, 3).forEach(value -> copies.keep(SITE, table(value)));
         assertThat(Stream.of(1, 2, 3)
                         .map(value -> copies.confirmed(SITE, MomentTables.digest(table(value)))
+                                .copy()
                                 .isPresent()))
                 .containsExactly(true, false, true);
-    }
-
-    @Test
-    void aTableThatAJobStillHoldsIsNotDecodedASecondTime() {
-        MomentTable held = copies.keep(SITE, table(1));
-        Stream.of(2, 3).forEach(value -> copies.keep(SITE, table(value)));
-        assertThat(copies.keep(SITE, table(1))).isSameAs(held);
     }
 
     private static ByteString table(double value) {

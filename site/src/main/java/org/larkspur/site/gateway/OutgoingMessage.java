@@ -194,7 +194,7 @@ final class OutgoingMessage {
         return switch (verdict.answer()) {
             case MomentTable _ -> true;
             case Cells cells -> cells.values().values().length > BULK_BYTES / Double.BYTES;
-            case Refusal _, Answer.Forgotten _ -> false;
+            case Refusal _, Answer.Forgotten _, Answer.StandIn _ -> false;
         };
     }
 
@@ -205,7 +205,7 @@ final class OutgoingMessage {
                         .mapToLong(verdict -> switch (verdict.answer()) {
                             case MomentTable table -> table.cells().values().length;
                             case Cells cells -> cells.values().values().length;
-                            case Refusal _, Answer.Forgotten _ -> 0;
+                            case Refusal _, Answer.Forgotten _, Answer.StandIn _ -> 0;
                         })
                         .sum();
     }

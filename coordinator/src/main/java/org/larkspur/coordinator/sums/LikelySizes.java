@@ -1,0 +1,29 @@
+package org.larkspur.coordinator.sums;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.DoubleBinaryOperator;
+import org.larkspur.algebra.Matrix;
+
+/** What each cell of one site's unweighted X'X would be if the signs of its terms were random. The diagonal tells. */
+record LikelySizes(Matrix norms, double perRow) {
+    static LikelySizes of(Matrix gram, double rows) {
+        double[] norms = new double[gram.rows()];
+        Arrays.setAll(norms, i -> Double.isFinite(gram.get(i, i)) ? Math.sqrt(Math.abs(gram.get(i, i))) : 0);
+        return new LikelySizes(Matrix.row(norms), 1 / Math.sqrt(Math.max(1, rows)));
+    }
+
+    static Matrix over(Collection<LikelySizes> sites, DoubleBinaryOperator merge) {
+        int width = sites.iterator().next().norms.cols();
+        double[] cells = new double[width * width];
+        for (LikelySizes site : sites) {
+            double[] norms = site.norms.values();
+            for (int row = 0, at = 0; row < width; row++) {
+                for (int col = 0; col < width; col++, at++) {
+                    cells[at] = merge.applyAsDouble(cells[at], norms[row] * norms[col] * site.perRow);
+                }
+            }
+        }
+        return new Matrix(width, width, cells);
+    }
+}
