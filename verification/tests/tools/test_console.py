@@ -191,11 +191,14 @@ def test_a_sign_in_that_expires_takes_an_open_page_away_until_the_next(page, nam
     page.find(".range", "north")
 
 
-def test_a_follower_sends_the_browser_to_the_leader(page, named):
-    leader = page.driver.execute_script("return location.origin")
-    page.driver.get(next(api for api in named.description["api"] if api != leader) + "/#/sites")
-    page.find("td", "north")
-    assert page.driver.current_url == f"{leader}/#/sites"
+def test_every_coordinator_serves_the_console_by_itself(page, named, directions):
+    page.find("#sign-out").click()
+    for api in named.description["api"]:
+        page.driver.get(f"{api}/#/sites")
+        page.sign_in(directions[1])
+        page.find("td", "north")
+        asked = page.driver.execute_script("return performance.getEntriesByType('resource').map((each) => each.name)")
+        assert page.driver.current_url == f"{api}/#/sites" and all(url.startswith(api) for url in asked)
 
 
 def test_an_operator_steers_anothers_job_in_the_console_and_by_command(page, named):

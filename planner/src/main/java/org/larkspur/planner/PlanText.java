@@ -30,8 +30,12 @@ final class PlanText {
     private PlanText() {}
 
     static Stream<String> onDecompositions(double seconds) {
-        String remark = "Decompositions at the coordinator take %.2f s of this plan, whatever is chosen.";
-        return seconds < 0.005 ? Stream.empty() : Stream.of(String.format(Locale.ROOT, remark, seconds));
+        return seconds < 0.005
+                ? Stream.empty()
+                : Stream.of(String.format(
+                        Locale.ROOT,
+                        "Decompositions at the coordinator take %.2f s of this plan, whatever is chosen.",
+                        seconds));
     }
 
     static String of(

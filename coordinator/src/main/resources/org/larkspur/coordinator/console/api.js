@@ -1,4 +1,4 @@
-// Calls to whichever coordinator leads. The token lasts as long as the tab.
+// Calls to whichever coordinator answers. The token lasts as long as the tab.
 
 export const session = {
   token: () => sessionStorage.getItem("token"),
@@ -18,14 +18,14 @@ const TIMEOUT_MILLIS = 30_000;
 
 const known = await (await fetch("/coordinators", { cache: "no-store" })).json();
 export const otherCoordinators = known.coordinators.filter((origin) => origin !== location.origin);
-export let leader = known.leader ?? location.origin;
+let lastToAnswer = location.origin;
 
-/** Asks the last known leader, then the rest. Every call that the console makes may be repeated. */
+/** Asks the one that answered last, then the rest. Every call that the console makes may be repeated. */
 export async function call(path, method = "GET", content = undefined) {
-  for (const origin of new Set([leader, location.origin, ...otherCoordinators])) {
+  for (const origin of new Set([lastToAnswer, location.origin, ...otherCoordinators])) {
     const reply = await ask(origin, path, method, content);
     if (!reply) continue;
-    leader = origin;
+    lastToAnswer = origin;
     const body = await reply.json();
     if (!reply.ok) throw new Refusal(body.error.code, body.error.message);
     return body;
@@ -33,7 +33,7 @@ export async function call(path, method = "GET", content = undefined) {
   throw new Refusal("UNAVAILABLE", "no coordinator that this page can reach is ready");
 }
 
-/** Null unless it leads. A redirect is not followed, since the browser would drop the token on the way. */
+/** Null unless it can answer. A redirect is not followed, since the browser would drop the token on the way. */
 async function ask(origin, path, method, content) {
   const reply = await fetch(`${origin}/v1${path}`, {
     method,

@@ -1,7 +1,7 @@
 // Picks the view for the address, and keeps it fresh.
 // A view takes its region of the page and returns a function that refreshes it, which returns whether to go on.
 
-import { call, leader, otherCoordinators, Refusal, session } from "./api.js";
+import { call, otherCoordinators, Refusal, session } from "./api.js";
 import { dataView } from "./data.js";
 import { html } from "./dom.js";
 import { jobView } from "./job.js";
@@ -113,6 +113,4 @@ function signOut(problem) {
 document.querySelector("#sign-out").addEventListener("click", () => signOut());
 addEventListener("hashchange", show);
 
-// A browser asks whether to trust a certificate only on a visit, so a tab with no token to lose visits the leader.
-if (session.token() || leader === location.origin) show();
-else location.replace(`${leader}/${location.hash}`);
+show();
