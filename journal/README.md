@@ -1065,3 +1065,4 @@ One entry for each bug, under its id.
 - [7200](7200-K19-fit-the-remainder.md) K19: fit the remainder, and guess nothing
 - [7500](7500-J3-J6-a-graded-count-in-each-pass.md) A graded secret count in each pass (J3, J6)
 - [7501](7501-weights-and-a-hessian-by-one-multiplication.md) Weights and a Hessian, by one shared multiplication
+- [7502](7502-the-first-timing-of-a-joined-fit.md) The first timing of a joined fit, which misses its targets

@@ -9,7 +9,6 @@ import larkspur
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose
-from sklearn.linear_model import LogisticRegression
 
 from ...harness.cluster import ANY_SCRIPT, eventually, running_cluster
 from ...harness.command import larkspur as command
@@ -61,9 +60,13 @@ def shares_outranked(p, y, of):
     return sum(np.searchsorted(others, p[y == of], side) for side in ("left", "right")) / (2 * len(others))
 
 
-def standard_errors(beta, weights, ridge):
+def hessian(beta, weights, ridge):
     p = references.sigmoid(W @ beta)
-    return np.sqrt(np.diag(np.linalg.inv(W.T @ (W * weights * p * (1 - p)) + np.diag([ridge] * 5 + [0]))))
+    return W.T @ (W * weights * p * (1 - p)) + np.diag([ridge] * 5 + [0])
+
+
+def standard_errors(beta, weights, ridge):
+    return np.sqrt(np.diag(np.linalg.inv(hessian(beta, weights, ridge))))
 
 
 def explain(cluster, script, args):
@@ -157,10 +160,12 @@ def test_the_library_weighs_the_rows_in_one_search(joined, class_weight, sample_
         before = len([line for line in joined.boundary_log("north") if line["what"] == "floor"])
         model.fit("loans", "defaults", ["c1", "c2", "c3", "bureau.c1", "bureau.c2"], sample_weight=sample_weight)
 
-    exact = LogisticRegression(C=0.3, solver="newton-cholesky", tol=1e-14).fit(W[:, :-1], Y.ravel(), weights.ravel())
-    beta = np.append(exact.coef_, exact.intercept_)
-    assert_allclose(model.summary().coefficient, beta, rtol=1e-9)
-    assert_allclose(model.summary().std_error, standard_errors(beta[:, None], weights, 1 / 0.3), rtol=1e-9)
+    beta, ridge = np.zeros((6, 1)), np.array([[1 / 0.3]] * 5 + [[0]])
+    for _ in range(12):
+        gradient = W.T @ (weights * (references.sigmoid(W @ beta) - Y)) + ridge * beta
+        beta -= np.linalg.solve(hessian(beta, weights, 1 / 0.3), gradient)
+    assert_allclose(model.summary().coefficient, beta.ravel(), rtol=1e-9)
+    assert_allclose(model.summary().std_error, standard_errors(beta, weights, 1 / 0.3), rtol=1e-9)
     assert len([line for line in joined.boundary_log("north") if line["what"] == "floor"]) - before == model.n_iter_
 
 

@@ -76,7 +76,7 @@ final class JoinedPass implements Protocol {
                 ? joined.release(tickets.columns(), own, pass, Meeting.verdictOf(gate), counting, rows::gradient)
                 : joined.releaseWaves(
                         tickets.columns(), own, pass.harmonics(), Meeting.verdictOf(gate), counting, rows::waves);
-        return rows.dealersLog.map(share::withDealersLog).orElse(share);
+        return rows.dealersLog.map(head -> joined.withDealersLog(share, head)).orElse(share);
     }
 
     /** The part of a try that comes once the gate has certified it. */

@@ -3,8 +3,8 @@ package org.larkspur.masked;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.larkspur.kernels.ring.Reach;
-import org.larkspur.kernels.ring.Rescaling;
 import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.kernels.ring.SharedRescaling;
 import org.larkspur.kernels.ring.SharedSigmoid;
 import org.larkspur.kernels.ring.SharedWaves;
 import org.larkspur.kernels.ring.SharedWeighing;
@@ -17,7 +17,8 @@ import org.larkspur.protocol.masked.TicketMasks;
 record PassSupplier(TicketMasks.Pass lenders, TicketMasks.Pass partners, MaskedOutbox outbox, CpuThrottle throttle) {
     /** For a block's sigmoids, and then for each weighing of them. */
     static int bytes(PassShape pass, int rows, Reach reach) {
-        return SigmoidSupplies.bytes(rows, reach) + pass.weighers().size() * Rescaling.bytes(rows * pass.columns());
+        return SigmoidSupplies.bytes(rows, reach)
+                + pass.weighers().size() * SharedRescaling.bytes(rows * pass.columns());
     }
 
     void supply(PassShape pass, Reach reach) throws IOException, InterruptedException {

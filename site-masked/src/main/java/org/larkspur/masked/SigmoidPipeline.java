@@ -12,8 +12,8 @@ import java.util.SplittableRandom;
 import org.larkspur.gate.joint.JoinedColumns;
 import org.larkspur.gate.joint.ScoreReader;
 import org.larkspur.kernels.ring.Reach;
-import org.larkspur.kernels.ring.Rescaling;
 import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.kernels.ring.SharedRescaling;
 import org.larkspur.kernels.ring.SharedSigmoid;
 import org.larkspur.kernels.ring.SharedWeighing;
 import org.larkspur.kernels.ring.SigmoidSupplies;
@@ -144,7 +144,7 @@ final class SigmoidPipeline {
                 + (long) BYTES_OF_A_WEIGHED_CELL
                         * pass.columns()
                         * pass.weighers().size();
-        return FIXED_BYTES + row * Math.min(pass.rows(), LAG * pass.blockRows());
+        return FIXED_BYTES + row * Math.min(pass.rows(), (long) LAG * pass.blockRows());
     }
 
     void run(ScoreReader scores) throws IOException, InterruptedException {
@@ -194,7 +194,7 @@ final class SigmoidPipeline {
         byte[] dealt = dealer.get().next(pass, block.rows, reach);
         block.supplies = SigmoidSupplies.of(dealt, block.rows, reach);
         ByteBuffer rest = ByteBuffer.wrap(dealt).position(SigmoidSupplies.bytes(block.rows, reach));
-        weighers.forEach(_ -> block.weighings.add(new SharedWeighing(true, Rescaling.read(rest, cells))));
+        weighers.forEach(_ -> block.weighings.add(new SharedWeighing(true, SharedRescaling.read(rest, cells))));
     }
 
     private void advance(Block block, int stage, ScoreReader scores) {

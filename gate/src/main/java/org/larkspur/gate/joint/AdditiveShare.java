@@ -22,11 +22,6 @@ public final class AdditiveShare {
         return message;
     }
 
-    /** That tells nothing of this site's rows. */
-    public AdditiveShare withDealersLog(Wire.Anchor head) {
-        return new AdditiveShare(message.toBuilder().setDealersLog(head).build(), cells, minRows);
-    }
-
     public long cells() {
         return cells;
     }

@@ -180,6 +180,12 @@ public final class JoinedGate {
                 minRows());
     }
 
+    /** The head of the dealer's boundary log tells nothing of this site's rows. */
+    public AdditiveShare withDealersLog(AdditiveShare share, Wire.Anchor head) {
+        return new AdditiveShare(
+                share.message().toBuilder().setDealersLog(head).build(), share.cells(), share.minRows());
+    }
+
     private Supplier<ScoreReader> scoresOf(JoinedColumns table, LogitGradient own, Verdict verdict)
             throws IOException, InterruptedException {
         requireCleared(verdict);

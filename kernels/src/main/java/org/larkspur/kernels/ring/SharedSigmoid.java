@@ -42,7 +42,7 @@ public final class SharedSigmoid {
 
     static final int CELL_BITS = BITS - 1;
     static final int WEIGHT_BITS = 42;
-    private static final int VALUE_BITS = BITS + Rescaling.DROPPED_BITS - WEIGHT_BITS;
+    private static final int VALUE_BITS = BITS + SharedRescaling.DROPPED_BITS - WEIGHT_BITS;
 
     private final boolean lends;
     private final Reach reach;
@@ -53,7 +53,7 @@ public final class SharedSigmoid {
 
     // Each of the supplies is held only until it is used, since many blocks are under way at once.
     private RingMatrix weights;
-    private Rescaling rescaling;
+    private SharedRescaling rescaling;
 
     /** @param slopes whether the result is the sigmoid's slope, p (1 - p) */
     public SharedSigmoid(boolean lends, Reach reach, boolean slopes) {
@@ -114,7 +114,7 @@ public final class SharedSigmoid {
         sent.add(peersValues.rowProducts(weights));
         weights = null;
         if (lends) {
-            Rescaling.lift(sent);
+            SharedRescaling.lift(sent);
         }
         return sent;
     }

@@ -8,18 +8,18 @@ import java.nio.ByteBuffer;
  *
  * <ol>
  *   <li>The owner sends its factor f plus a mask a, and the other its share s plus a mask b.
- *   <li>The owner has f (s + b), and the other -(f + a) b. They open the sum for a {@link Rescaling}, whose mask takes in the -a b.
+ *   <li>The owner has f (s + b), and the other -(f + a) b. They open the sum for a {@link SharedRescaling}, whose mask takes in the -a b.
  * </ol>
  */
 public final class SharedWeighing {
     /** The fraction bits of a factor. */
-    public static final int BITS = Rescaling.DROPPED_BITS;
+    public static final int BITS = SharedRescaling.DROPPED_BITS;
 
     /** What a site draws with the dealer for the two messages. */
     public record Masks(RingMatrix operands, RingMatrix products) {}
 
     private final boolean lends;
-    private final Rescaling rescaling;
+    private final SharedRescaling rescaling;
 
     /** The owner's factors, or the other's masks negated. */
     private RingMatrix multiplier;
@@ -29,13 +29,13 @@ public final class SharedWeighing {
 
     private RingMatrix sent;
 
-    public SharedWeighing(boolean lends, Rescaling rescaling) {
+    public SharedWeighing(boolean lends, SharedRescaling rescaling) {
         this.lends = lends;
         this.rescaling = rescaling;
     }
 
-    /** The dealer's work: writes the lender's {@link Rescaling}. */
-    public static void complete(Rescaling partners, Masks lender, Masks partner, ByteBuffer to) {
+    /** The dealer's work: writes the lender's {@link SharedRescaling}. */
+    public static void complete(SharedRescaling partners, Masks lender, Masks partner, ByteBuffer to) {
         RingMatrix masks = lender.operands.rowProducts(partner.operands);
         masks.negate();
         masks.add(lender.products);
@@ -69,7 +69,7 @@ public final class SharedWeighing {
         multiplier = null;
         kept = null;
         if (lends) {
-            Rescaling.lift(sent);
+            SharedRescaling.lift(sent);
         }
         return sent;
     }

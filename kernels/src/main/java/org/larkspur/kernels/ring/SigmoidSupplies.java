@@ -26,7 +26,7 @@ public final class SigmoidSupplies {
     /** They interpolate at the mask's place in its cell, and carry the sign of the strings' difference. */
     final RingMatrix weights;
 
-    final Rescaling rescaling;
+    final SharedRescaling rescaling;
 
     private SigmoidSupplies(ByteBuffer from, int rows, Reach reach) {
         strings = new long[rows * reach.words()];
@@ -34,11 +34,11 @@ public final class SigmoidSupplies {
         from.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(strings);
         from.position(strings.length * Long.BYTES);
         weights.read(from, SUM_BYTES);
-        rescaling = Rescaling.read(from, rows);
+        rescaling = SharedRescaling.read(from, rows);
     }
 
     public static int bytes(int rows, Reach reach) {
-        return rows * (reach.words() * Long.BYTES + POINTS * SUM_BYTES) + Rescaling.bytes(rows);
+        return rows * (reach.words() * Long.BYTES + POINTS * SUM_BYTES) + SharedRescaling.bytes(rows);
     }
 
     /** From the first {@link #bytes} bytes. */

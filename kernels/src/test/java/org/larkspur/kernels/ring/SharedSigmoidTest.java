@@ -114,10 +114,10 @@ class SharedSigmoidTest {
         owners.subtract(others);
         SharedWeighing.Masks own = new SharedWeighing.Masks(uniform(rows), uniform(rows));
         SharedWeighing.Masks theirs = new SharedWeighing.Masks(uniform(rows), uniform(rows));
-        Rescaling drawn = Rescaling.read(ByteBuffer.wrap(bytes(Rescaling.bytes(rows))), rows);
-        ByteBuffer dealt = ByteBuffer.allocate(Rescaling.bytes(rows));
+        SharedRescaling drawn = SharedRescaling.read(ByteBuffer.wrap(bytes(SharedRescaling.bytes(rows))), rows);
+        ByteBuffer dealt = ByteBuffer.allocate(SharedRescaling.bytes(rows));
         SharedWeighing.complete(drawn, own, theirs, dealt);
-        SharedWeighing lender = new SharedWeighing(true, Rescaling.read(dealt.flip(), rows));
+        SharedWeighing lender = new SharedWeighing(true, SharedRescaling.read(dealt.flip(), rows));
         SharedWeighing partner = new SharedWeighing(false, drawn);
         SharedWeighing owner = lenderOwns ? lender : partner;
         SharedWeighing other = lenderOwns ? partner : lender;

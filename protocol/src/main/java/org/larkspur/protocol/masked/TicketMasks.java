@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.larkspur.kernels.ring.Reach;
-import org.larkspur.kernels.ring.Rescaling;
 import org.larkspur.kernels.ring.RingMatrix;
+import org.larkspur.kernels.ring.SharedRescaling;
 import org.larkspur.kernels.ring.SharedSigmoid;
 import org.larkspur.kernels.ring.SharedWaves;
 import org.larkspur.kernels.ring.SharedWeighing;
@@ -122,8 +122,8 @@ public record TicketMasks(SharedSeed seed) {
         }
 
         /** Only the partner's are drawn. */
-        public Rescaling supplies(int cells) {
-            return Rescaling.read(ByteBuffer.wrap(supplies.next(Rescaling.bytes(cells))), cells);
+        public SharedRescaling supplies(int cells) {
+            return SharedRescaling.read(ByteBuffer.wrap(supplies.next(SharedRescaling.bytes(cells))), cells);
         }
     }
 

@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
  * One site's means to drop the last bits of shared products. The sites open each product under a mask, modulo 2^88, and end with shares
  * modulo 2^128 that have {@link SharedSigmoid#BITS} fraction bits. The dropped bits round up as often as their fraction says.
  */
-public final class Rescaling {
+public final class SharedRescaling {
     static final int DROPPED_BITS = 41;
 
     private static final int UPPER_BITS = SUM_BYTES * Byte.SIZE - DROPPED_BITS;
@@ -21,7 +21,7 @@ public final class Rescaling {
 
     private final RingMatrix top;
 
-    private Rescaling(int cells) {
+    private SharedRescaling(int cells) {
         upper = new RingMatrix(cells, 1);
         top = new RingMatrix(cells, 1);
     }
@@ -31,8 +31,8 @@ public final class Rescaling {
     }
 
     /** From the next {@link #bytes} bytes. Any uniform ones are a partner's. */
-    public static Rescaling read(ByteBuffer from, int cells) {
-        Rescaling read = new Rescaling(cells);
+    public static SharedRescaling read(ByteBuffer from, int cells) {
+        SharedRescaling read = new SharedRescaling(cells);
         read.upper.read(from, RingMatrix.CELL_BYTES);
         read.top.read(from, SUM_BYTES);
         return read;
@@ -40,7 +40,7 @@ public final class Rescaling {
 
     /** The dealer's work: writes the lender's, which complete these of the partner's. */
     void complete(RingMatrix masks, ByteBuffer to) {
-        Rescaling lenders = new Rescaling(masks.rows());
+        SharedRescaling lenders = new SharedRescaling(masks.rows());
         for (int row = 0; row < masks.rows(); row++) {
             lenders.upper.set(row, 0, upperOf(masks, row));
             lenders.top.set(row, 0, upperOf(masks, row) >>> (UPPER_BITS - 1));
