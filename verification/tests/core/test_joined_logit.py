@@ -145,7 +145,7 @@ def test_the_library_fits_both_sides_columns_in_one_search(joined):
 
     assert_allclose(np.append(model.coef_, model.intercept_), references.newton(W, Y, 0)[0].ravel(), rtol=1e-9)
     assert len([line for line in joined.boundary_log("north") if line["what"] == "floor"]) - before == model.n_iter_
-    assert_allclose(model.summary().std_error, standard_errors(references.newton(W, Y, 0)[0], 1, 0), rtol=1e-9)
+    assert_allclose(np.append(model.coef_stderr_, model.intercept_stderr_), standard_errors(references.newton(W, Y, 0)[0], 1, 0), rtol=1e-9)
 
 
 @pytest.mark.parametrize(
@@ -164,8 +164,8 @@ def test_the_library_weighs_the_rows_in_one_search(joined, class_weight, sample_
     for _ in range(12):
         gradient = W.T @ (weights * (references.sigmoid(W @ beta) - Y)) + ridge * beta
         beta -= np.linalg.solve(hessian(beta, weights, 1 / 0.3), gradient)
-    assert_allclose(model.summary().coefficient, beta.ravel(), rtol=1e-9)
-    assert_allclose(model.summary().std_error, standard_errors(beta, weights, 1 / 0.3), rtol=1e-9)
+    assert_allclose(np.append(model.coef_, model.intercept_), beta.ravel(), rtol=1e-9)
+    assert_allclose(np.append(model.coef_stderr_, model.intercept_stderr_), standard_errors(beta, weights, 1 / 0.3), rtol=1e-9)
     assert len([line for line in joined.boundary_log("north") if line["what"] == "floor"]) - before == model.n_iter_
 
 
