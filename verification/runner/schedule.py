@@ -27,6 +27,8 @@ class Run:
         task.folder.mkdir(parents=True)
         keeper = [sys.executable, "-m", "verification.runner.keeper", ",".join(map(str, cores)), str(task.cwd)]
         environment = {"PYTHONUNBUFFERED": "1", "LARKSPUR_FINDINGS": str(task.findings)}
+        # A task has so few cores that its clusters would not warm up, and some have deadlines.
+        environment["LARKSPUR_WARM_UP"] = os.environ.get("LARKSPUR_WARM_UP", "on")
         with task.log.open("wb") as log:
             self.process = subprocess.Popen(
                 [*keeper, *task.command],

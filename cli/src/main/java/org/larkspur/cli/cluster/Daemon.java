@@ -17,6 +17,9 @@ import org.larkspur.cli.PrivateFile;
 record Daemon(RunFolder.Node folder) {
     private static final int QUOTED_LINES = 15;
 
+    /** On fewer, the nodes' warm-up takes minutes, which is more than it saves their first jobs. */
+    private static final int FEWEST_CORES_TO_WARM_UP = 8;
+
     Process start(List<String> command) throws IOException {
         List<String> detached = new ArrayList<>(List.of(isOnPath("setsid") ? "setsid" : "nohup"));
         detached.addAll(command);
@@ -27,6 +30,9 @@ record Daemon(RunFolder.Node folder) {
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(folder.output().toFile()));
         // By default glibc keeps up to eight heaps for each core, and gives little of them back.
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+        if (Runtime.getRuntime().availableProcessors() < FEWEST_CORES_TO_WARM_UP) {
+            builder.environment().putIfAbsent("LARKSPUR_WARM_UP", "off");
+        }
         Process process = builder.start();
         PrivateFile.replace(folder.pid(), process.pid() + "\n");
         return process;
