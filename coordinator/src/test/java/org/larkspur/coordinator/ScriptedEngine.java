@@ -1,5 +1,7 @@
 package org.larkspur.coordinator;
 
+import org.larkspur.coordinator.federation.Absence;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -67,6 +69,9 @@ public final class ScriptedEngine implements Engine {
 
     /** Whether the jobs with that argument find a site unreachable if they look. */
     public volatile boolean remoteIsLost;
+
+    /** How long that site has been silent then. */
+    public volatile Duration remoteSilence = Duration.ofSeconds(126);
 
     /** The resumptions that have waited for the sites for ever, as those of a job with this argument do. */
     public final AtomicInteger unanswered = new AtomicInteger();
@@ -167,6 +172,11 @@ public final class ScriptedEngine implements Engine {
     @Override
     public boolean hasOutage() {
         return remote != Availability.AVAILABLE;
+    }
+
+    @Override
+    public List<Absence> absences() {
+        return remoteIsLost ? List.of(new Absence(new SiteId("lender-01"), remoteSilence)) : List.of();
     }
 
     @Override

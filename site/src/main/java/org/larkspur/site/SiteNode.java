@@ -56,8 +56,6 @@ public record SiteNode(
         Revocations revocations)
         implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SiteNode.class);
-    /** Longer than the 120 s for which a job waits for a site. */
-    private static final Duration GRACE = Duration.ofMinutes(3);
 
     /** Long enough for an election. */
     private static final Duration TIME_TO_CONFIRM = Duration.ofSeconds(30);
@@ -206,7 +204,7 @@ public record SiteNode(
                 new Secret(config.keyDigestSecret()),
                 new Secret(config.siteSecret()),
                 () -> policy.current().threshold(),
-                GRACE,
+                Gateway.PINS_LAPSE,
                 logFolders,
                 () -> policy.current().needsApprovals(),
                 config.currency(),

@@ -62,6 +62,7 @@ public final class ApiServer implements AutoCloseable {
                     new JobRoutes(jobs, sites),
                     new ConsortiumRoutes(ledger, jobs, sites, config.certifiedUntil()));
             settings.routes.post("/v1/jobs/{id}/repeat", authenticator.guard(new RepeatRoute(jobs, sites)::repeat));
+            settings.routes.post("/v1/jobs/{id}/resume", authenticator.guard(new ResumeRoute(jobs)::resume));
             route(settings.routes, authenticator, new OperatorRoutes(jobs, sites));
             settings.routes.get("/sign-in", idTokens::describe);
             ConsoleOrigins origins = ConsoleOrigins.of(config.coordinators());

@@ -28,7 +28,7 @@ record JobBody(JobRequest request, String requestId) {
     static final int MAX_NAME_CHARACTERS = 256;
 
     private static final List<String> FIELDS =
-            List.of("script", "args", "sites", "without", "request_id", "tolerance", "force");
+            List.of("script", "args", "sites", "without", "request_id", "tolerance", "force", "wait_for_sites");
 
     static JobBody read(AnalystId analyst, Context http) {
         JsonNode body = parse(http);
@@ -45,7 +45,7 @@ record JobBody(JobRequest request, String requestId) {
         SiteChoice choice = Sites.chosen(sites(body, "sites"), sites(body, "without"));
         return new JobBody(
                 new JobRequest(
-                        new Submission(analyst, script, args, choice, null), new RunOptions(tolerance(body), force)),
+                        new Submission(analyst, script, args, choice, null), new RunOptions(tolerance(body), force, waitForSites(body))),
                 requestId(body));
     }
 
@@ -119,6 +119,19 @@ record JobBody(JobRequest request, String requestId) {
             throw Rejection.malformed("'tolerance' must be a number greater than 0");
         }
         return tolerance;
+    }
+
+    /** Null if none is given. A fraction is rounded up. */
+    static Long waitForSites(JsonNode body) {
+        if (!body.hasNonNull("wait_for_sites")) {
+            return null;
+        }
+        JsonNode seconds = body.get("wait_for_sites");
+        long most = RunOptions.LONGEST_WAIT.toSeconds();
+        if (!seconds.isNumber() || seconds.doubleValue() < 0 || seconds.doubleValue() > most) {
+            throw Rejection.malformed("'wait_for_sites' must be a number of seconds, from 0 to " + most);
+        }
+        return (long) Math.ceil(seconds.doubleValue());
     }
 
     static String requestId(JsonNode body) {

@@ -1,5 +1,7 @@
 package org.larkspur.coordinator.api;
 
+import java.util.Optional;
+import org.larkspur.algebra.id.JobId;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -30,7 +32,11 @@ record JobView(
         Map<String, Object> args,
         List<String> sites,
         List<String> without,
-        double tolerance) {
+        double tolerance,
+        long waitForSites,
+        boolean resumable,
+        String resumes,
+        String resumedAs) {
 
     /** What can be said of a job without reading the disk. */
     record Summary(
@@ -58,7 +64,7 @@ record JobView(
         }
     }
 
-    static JobView of(JobStatus status, JobRequest request) {
+    static JobView of(JobStatus status, JobRequest request, boolean resumable, Optional<JobId> resumedAs) {
         AttemptReport report = status.report();
         Map<String, Double> estimatedError = new LinkedHashMap<>();
         report.outputs().forEach(output -> estimatedError.put(output.name(), output.estimatedError()));
@@ -78,7 +84,11 @@ record JobView(
                 request.submission().args(),
                 namesOf(request.submission().sites()),
                 namesOf(request.submission().without()),
-                request.options().tolerance());
+                request.options().tolerance(),
+                request.options().waitForSites(),
+                resumable,
+                request.resumes() == null ? null : request.resumes().name(),
+                resumedAs.map(JobId::name).orElse(null));
     }
 
     private static List<String> namesOf(Set<SiteId> sites) {

@@ -66,6 +66,10 @@ final class Rejection extends RuntimeException {
         return of(409, "NOT_READY", "the job has not ended", "Wait for it with ?wait=30 on the job.");
     }
 
+    static Rejection notResumable(String why) {
+        return of(409, "NOT_RESUMABLE", "the job cannot be resumed: " + why, "Repeat it, or submit it anew.");
+    }
+
     static Rejection requestIdReused(String message) {
         return of(409, "REQUEST_ID_REUSED", message, "Give each different submission a request_id of its own.");
     }

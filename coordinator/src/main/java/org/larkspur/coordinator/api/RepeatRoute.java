@@ -26,21 +26,26 @@ record RepeatRoute(Jobs jobs, Sites sites) {
             throw Rejection.notEnded();
         }
         JobRequest request = jobs.documents().request(id);
-        Submission asked = request.submission();
-        if (asked.repeats() == null) {
-            if (first.report().versions().isEmpty() && first.report().error() != null) {
-                throw Repeat.impossible("it failed before it had pinned any data");
-            }
-            Repeat repeat = new Repeat(
-                    id.name(), first.report().versions(), first.report().datasets());
-            asked = new Submission(analyst, asked.script(), asked.args(), asked.choice(), repeat);
+        if (request.submission().repeats() == null
+                && first.report().versions().isEmpty()
+                && first.report().error() != null) {
+            throw Repeat.impossible("it failed before it had pinned any data");
         }
+        Submission asked = onTheVersionsOf(first, request.submission());
         boolean wasCancelled =
                 first.report().error() != null && first.report().error().code().equals(ErrorCode.CANCELLED.name());
         if (wasCancelled && !jobs.wasAccepted(analyst, requestId)) {
             requireCurrent(asked.repeats().versions());
         }
         JobRoutes.accepted(http, jobs.submit(new JobRequest(asked, request.options()), requestId));
+    }
+
+    static Submission onTheVersionsOf(JobStatus ended, Submission asked) {
+        Repeat repeat = new Repeat(
+                ended.job().id().name(), ended.report().versions(), ended.report().datasets());
+        return asked.repeats() == null
+                ? new Submission(asked.analyst(), asked.script(), asked.args(), asked.choice(), repeat)
+                : asked;
     }
 
     /** Otherwise an analyst could begin any number of jobs at no cost, and choose later which to put to last month's rows. */

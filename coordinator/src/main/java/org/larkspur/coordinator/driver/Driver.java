@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.driver;
 
+import org.larkspur.coordinator.federation.Absence;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -92,7 +93,7 @@ public final class Driver implements Engine {
             throws InterruptedException {
         Script script = compile(submission);
         Forcing forcing = Forcing.parse(options.force());
-        Consortium sites = consortium.among(submission.choice());
+        Consortium sites = consortium.among(submission.choice()).waitingAtMost(options.patience());
         Supplier<Set<DatasetName>> datasets = () -> script.datasets(submission.args(), sites.catalog());
         Federation federation = recovery.open(sites, attempt, submission, datasets);
         Conditions conditions = recovery.conditions(sites);
@@ -154,6 +155,11 @@ public final class Driver implements Engine {
     @Override
     public boolean hasOutage() {
         return consortium.hasOutage();
+    }
+
+    @Override
+    public List<Absence> absences() {
+        return consortium.absences();
     }
 
     @Override

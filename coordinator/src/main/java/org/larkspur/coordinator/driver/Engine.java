@@ -1,5 +1,7 @@
 package org.larkspur.coordinator.driver;
 
+import java.util.List;
+import org.larkspur.coordinator.federation.Absence;
 import java.util.Map;
 import java.util.Set;
 import org.larkspur.algebra.SiteChoice;
@@ -30,6 +32,8 @@ public interface Engine {
 
     /** If not, all datasets are available. */
     boolean hasOutage();
+
+    List<Absence> absences();
 
     Availability availability(SiteChoice choice, Set<DatasetName> datasets);
 

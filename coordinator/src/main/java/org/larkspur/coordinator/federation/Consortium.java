@@ -1,5 +1,7 @@
 package org.larkspur.coordinator.federation;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.larkspur.algebra.SiteChoice;
@@ -21,6 +23,15 @@ public interface Consortium extends Conditions {
             throw new UnsupportedOperationException("this consortium runs every job on all its sites");
         }
         return this;
+    }
+
+    /** For a job that gives up on a silent site after so long, or after the {@linkplain Absence#USUAL_PATIENCE usual time} if that is less. */
+    default Consortium waitingAtMost(Duration patience) {
+        return this;
+    }
+
+    default List<Absence> absences() {
+        return List.of();
     }
 
     /** If not, all datasets are available. */

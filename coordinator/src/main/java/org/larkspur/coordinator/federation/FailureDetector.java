@@ -11,11 +11,7 @@ import org.larkspur.protocol.link.AwakeClock;
 final class FailureDetector {
     static final Duration HEARTBEAT = Duration.ofSeconds(2);
 
-    /**
-     * The promise is 120 s of outage, and no more than 10 s beyond. The last heartbeat may have come a beat before the
-     * outage began, and a site whose link heals at the last moment needs a few seconds to dial again.
-     */
-    static final Duration UNREACHABLE = Duration.ofSeconds(126);
+    static final Duration UNREACHABLE = Absence.USUAL_PATIENCE.plus(Absence.ALLOWANCE);
 
     /** A new leader may itself have been the one cut off, so it first gives every site time to dial. */
     private static final Duration NEW_LEADERS_PATIENCE = Duration.ofSeconds(5);
@@ -28,6 +24,7 @@ final class FailureDetector {
 
     private final AwakeClock clock;
     private volatile long since;
+    private volatile long judgedFrom;
     private volatile boolean everHeard;
     private boolean heartbeatsAreQueued;
     /** When the silence began, given the age of the last leader's record. Empty once the site has been heard since. */
@@ -36,6 +33,7 @@ final class FailureDetector {
     FailureDetector(AwakeClock clock) {
         this.clock = clock;
         this.since = clock.nanos();
+        this.judgedFrom = since;
     }
 
     synchronized void heard() {
@@ -62,7 +60,11 @@ final class FailureDetector {
     }
 
     boolean isUnreachable() {
-        return clock.hasPassed(UNREACHABLE, since);
+        return outlasts(Absence.USUAL_PATIENCE);
+    }
+
+    boolean outlasts(Duration patience) {
+        return clock.hasPassed(patience.plus(Absence.ALLOWANCE), since) && clock.nanos() - judgedFrom >= 0;
     }
 
     /**
@@ -77,6 +79,7 @@ final class FailureDetector {
      */
     synchronized void inherit(Duration recorded, Duration ago, Duration listened) {
         long now = clock.nanos();
+        judgedFrom = now + NEW_LEADERS_PATIENCE.toNanos();
         Duration own = length();
         boolean heardHere = everHeard;
         inherited = Optional.of(age ->
@@ -94,6 +97,6 @@ final class FailureDetector {
         Duration presumed = recorded.compareTo(LATE) < 0 ? Duration.ZERO : CHANGE_OF_LEADER;
         Duration theirs = recorded.plus(Collections.min(List.of(ago, Collections.max(List.of(listened, presumed)))));
         Duration mine = heardHere ? own : recorded.compareTo(LATE) < 0 ? own.plus(recorded) : theirs;
-        return Collections.min(List.of(mine, theirs, UNREACHABLE.minus(NEW_LEADERS_PATIENCE)));
+        return Collections.min(List.of(mine, theirs));
     }
 }

@@ -107,10 +107,14 @@ final class Member {
         return silence;
     }
 
-    void requireReachable() {
-        if (silence.isUnreachable()) {
-            throw RoundTripFailures.unreachable(site);
+    void requireReachable(Duration patience) {
+        if (silence.outlasts(patience)) {
+            throw RoundTripFailures.unreachable(site, patience);
         }
+    }
+
+    Optional<Absence> absence() {
+        return isResponsive() ? Optional.empty() : Optional.of(new Absence(site, silence.length()));
     }
 
     Optional<Announcement> announcement() {
@@ -368,15 +372,20 @@ final class Member {
         settle(inquiry -> clock.hasPassed(INQUIRY, inquiry.askedAt()));
     }
 
-    /** @param holders is asked under this lock, so that no older list follows a newer one */
+    /**
+     * @param holders is asked under this lock, so that no older list follows a newer one
+     * @param held the further versions that the site must keep. Until they are known, it lets go of none
+     */
     synchronized void renew(
             long term,
             LedgerProgress progress,
             Supplier<Optional<Wire.Holders>> holders,
-            Map<AttemptId, Optional<DataVersion>> leases) {
+            Map<AttemptId, Optional<DataVersion>> leases,
+            Optional<Set<DataVersion>> held) {
         if (session.isPresent()) {
             Wire.Beat.Builder beat =
-                    Wire.Beat.newBuilder().setTerm(termHere(term)).setNamesAll(true);
+                    Wire.Beat.newBuilder().setTerm(termHere(term)).setNamesAll(held.isPresent());
+            held.orElse(Set.of()).forEach(version -> beat.addHeldVersions(version.name()));
             leases.forEach((attempt, version) -> beat.addLeases(Identifiers.encode(attempt))
                     .addVersions(version.map(DataVersion::name).orElse("")));
             if (term != Hub.FOLLOWING) {

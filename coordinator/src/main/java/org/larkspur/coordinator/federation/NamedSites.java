@@ -1,5 +1,8 @@
 package org.larkspur.coordinator.federation;
 
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -15,7 +18,16 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.planner.masked.MaskedProduct;
 
 /** The part of the consortium that a job has chosen. The other sites are in no map, and nothing waits for them. */
-record NamedSites(Hub hub, SiteChoice choice) implements Consortium {
+record NamedSites(Hub hub, SiteChoice choice, Duration patience) implements Consortium {
+    NamedSites(Hub hub, SiteChoice choice) {
+        this(hub, choice, Absence.USUAL_PATIENCE);
+    }
+
+    @Override
+    public Consortium waitingAtMost(Duration silence) {
+        return new NamedSites(hub, choice, Collections.min(List.of(silence, Absence.USUAL_PATIENCE)));
+    }
+
     @Override
     public Catalog catalog() {
         return hub.catalog(choice);
@@ -38,7 +50,7 @@ record NamedSites(Hub hub, SiteChoice choice) implements Consortium {
 
     @Override
     public void requireSites(Set<DatasetName> datasets) {
-        hub.sitesNeeded(choice, datasets).forEach(Member::requireReachable);
+        hub.sitesNeeded(choice, datasets).forEach(member -> member.requireReachable(patience));
     }
 
     @Override
@@ -59,12 +71,12 @@ record NamedSites(Hub hub, SiteChoice choice) implements Consortium {
     @Override
     public Federation open(AttemptId attempt, Submission submission, Set<DatasetName> datasets)
             throws InterruptedException {
-        return hub.open(attempt, submission, datasets);
+        return hub.open(attempt, submission, datasets, Optional.empty(), patience);
     }
 
     @Override
     public Federation resume(AttemptId attempt, Submission submission, Resumption from) throws InterruptedException {
-        return hub.resume(attempt, submission, from);
+        return hub.open(attempt, submission, from.datasets(), Optional.of(from), patience);
     }
 
     /** @throws LarkspurException if a named site is no member or has never announced, since the job would lack its rows, or if a name to leave out may be misspelt */

@@ -1,5 +1,7 @@
 package org.larkspur.coordinator.federation;
 
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.RowAlignment;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +28,7 @@ final class Pinning {
     private final RoundTrips trips;
     private final Submission submission;
     private final Set<DatasetName> datasets;
-    private final Wire.Open request;
+    private Wire.Open request;
     private final Map<SiteId, Set<Lineage>> valuesHeld = new TreeMap<>();
     private final Set<SiteId> leftOut = new TreeSet<>();
     private long stepsSeen;
@@ -84,6 +86,7 @@ final class Pinning {
     }
 
     SortedMap<SiteId, Announcement> resume(Resumption from) throws InterruptedException {
+        request = request.toBuilder().setCarriesOn(true).build();
         SortedMap<SiteId, Announcement> pinned = pinAgain(from.versions());
         trips.continueFrom(from.traffic(), stepsSeen);
         return pinned;
@@ -157,8 +160,25 @@ final class Pinning {
             });
             // The job is about to act on what these sites have announced, and may show it in an error.
             hub.awaitCatalogOf(sites, trips);
+            pinned.values().forEach(partner -> requireSharing(partner, sites));
         }
         return pinned;
+    }
+
+    /** A lender that is not in the job cannot refuse it, and may have withdrawn its range since the job was accepted. */
+    private void requireSharing(Announcement partner, Set<SiteId> asked) {
+        for (Holding holding : partner.holdings()) {
+            for (RowAlignment.Linked range : holding.links()) {
+                if (datasets.contains(holding.dataset())
+                        && !asked.contains(range.caller())
+                        && hub.members().stream()
+                                .filter(member -> member.site().equals(range.caller()))
+                                .flatMap(member -> member.inCatalog().stream())
+                                .anyMatch(lender -> !lender.links().sharesWith(holding.site()))) {
+                    throw Refusal.BORROWERS_NOT_SHARED.by(range.caller());
+                }
+            }
+        }
     }
 
     /** Each site logs who is in the attempt, and may demand that enough others hold the same datasets. */

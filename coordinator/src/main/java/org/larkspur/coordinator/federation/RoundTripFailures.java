@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.federation;
 
+import java.time.Duration;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Submission;
@@ -9,10 +10,10 @@ import org.larkspur.algebra.id.SiteId;
 final class RoundTripFailures {
     private RoundTripFailures() {}
 
-    static LarkspurException unreachable(SiteId site) {
+    static LarkspurException unreachable(SiteId site, Duration patience) {
         return new LarkspurException(
                 ErrorCode.SITE_UNREACHABLE,
-                site + " has been unreachable for more than 120 seconds",
+                site + " has been unreachable for more than " + patience.toSeconds() + " seconds",
                 "Submit the job again when the site is back. It may be down, cut off, or have a revoked or expired certificate. "
                         + Submission.howToLeaveOut(site.name()));
     }

@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.federation;
 
+import java.time.Duration;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -50,6 +51,7 @@ final class RoundTrips {
     private final LongAdder bytesFrom = new LongAdder();
     private final LongAdder bytesTo = new LongAdder();
     private long nextStep;
+    private volatile Duration patience = Absence.USUAL_PATIENCE;
     private volatile ReplyCollector open;
 
     /** @param resumption how many leaders the attempt had before this one */
@@ -93,6 +95,17 @@ final class RoundTrips {
         tries.add(made);
         bytesFrom.add(stored.bytesFromSites());
         bytesTo.add(stored.bytesToSites());
+    }
+
+    /** For how long a site may be silent before a round trip that needs it fails. */
+    void waitAtMost(Duration silence) {
+        patience = silence;
+    }
+
+    void giveUpIfLost(Member member) {
+        if (member.silence().outlasts(patience)) {
+            open.unreachable(member.site());
+        }
     }
 
     /** The try that is under way, or else the last one. */
@@ -191,7 +204,7 @@ final class RoundTrips {
                     broken++;
                     countBreak(site, collector, sentAt);
                 }
-                case ReplyCollector.Unreachable(SiteId site) -> throw RoundTripFailures.unreachable(site);
+                case ReplyCollector.Unreachable(SiteId site) -> throw RoundTripFailures.unreachable(site, patience);
                 case ReplyCollector.Deposed _ -> throw RoundTripFailures.deposed();
             }
         }
@@ -227,10 +240,9 @@ final class RoundTrips {
         List<String> reasons = new ArrayList<>();
         ReplyCollector collector = open;
         for (SiteId site : collector.owing()) {
-            SiteHealth health = hub.member(site).health();
-            if (!health.reachable()) {
-                reasons.add("%s, last heard %d s ago"
-                        .formatted(site, health.silence().toSeconds()));
+            Optional<Absence> absence = hub.member(site).absence();
+            if (absence.isPresent()) {
+                reasons.add(absence.get().toString());
             } else if (collector.wasBusy(site)) {
                 reasons.add(site + ", which has too much work in hand");
             } else if (breaks.containsKey(site)) {
@@ -271,7 +283,7 @@ final class RoundTrips {
     }
 
     void requireReachable(Set<SiteId> sites) {
-        sites.forEach(site -> hub.member(site).requireReachable());
+        sites.forEach(site -> hub.member(site).requireReachable(patience));
     }
 
     private void send(Stamp stamp, Set<SiteId> sites, Request request, Set<SiteId> inFull) {

@@ -30,11 +30,16 @@ final class Checkpointer {
 
     private static final long MOST_BYTES_OF_ALL_LOGS = 8L << 30;
 
+    /** Large replies would multiply the ledger's work in a burst, and a younger job loses little with them. */
+    private static final Duration LARGE_REPLIES_AFTER = Duration.ofMinutes(5);
+
+    private static final int MOST_PIECES_AT_A_TIME = 8;
+
     private static final class Schedule {
         final RecoveryLog log;
         final long since = System.nanoTime();
         final AtomicReference<CompletableFuture<Void>> awaited = new AtomicReference<>();
-        long due = since + FIRST_AFTER.toNanos();
+        volatile long due = since + FIRST_AFTER.toNanos();
 
         Schedule(RecoveryLog log) {
             this.log = log;
@@ -64,6 +69,15 @@ final class Checkpointer {
         attempts.put(attempt, schedule);
     }
 
+    /** For an attempt that waits for an absent site: all that it has is stored now, since its leader may not outlast the wait. */
+    void hurry(AttemptId attempt) {
+        Schedule schedule = attempts.get(attempt);
+        if (schedule != null) {
+            schedule.log.storeLargeReplies();
+            schedule.due = System.nanoTime();
+        }
+    }
+
     void remove(AttemptId attempt) {
         attempts.remove(attempt);
     }
@@ -79,7 +93,7 @@ final class Checkpointer {
         List<CompletableFuture<Void>> awaited = new ArrayList<>();
         try {
             attempts.forEach((id, attempt) -> takeIfDue(attempt, hasRoom, awaited)
-                    .ifPresent(piece -> {
+                    .forEach(piece -> {
                         if (bytes.size() + piece.length > LeaderTerm.MAX_ATTACHED_BYTES) {
                             commit(pieces, bytes);
                         }
@@ -99,17 +113,24 @@ final class Checkpointer {
         }
     }
 
-    private static Optional<byte[]> takeIfDue(
+    private static List<byte[]> takeIfDue(
             Schedule attempt, boolean hasRoom, List<CompletableFuture<Void>> awaited) {
         long now = System.nanoTime();
         CompletableFuture<Void> stored = attempt.awaited.getAndSet(null);
+        if (now - attempt.since >= LARGE_REPLIES_AFTER.toNanos()) {
+            attempt.log.storeLargeReplies();
+        }
         if (stored != null) {
             awaited.add(stored);
-        } else if (now - attempt.due < 0 && !attempt.log.isFilling()) {
-            return Optional.empty();
+        } else if (now - attempt.due < 0 && !attempt.log.isFilling() && !attempt.log.hasSlices()) {
+            return List.of();
         }
         attempt.due = now + (now - attempt.since) / AGE_PER_INTERVAL;
-        return attempt.log.takePiece(hasRoom);
+        List<byte[]> taken = new ArrayList<>();
+        do {
+            attempt.log.takePiece(hasRoom).ifPresent(taken::add);
+        } while (attempt.log.hasSlices() && taken.size() < MOST_PIECES_AT_A_TIME);
+        return taken;
     }
 
     private void commit(List<Command.Checkpoint.Piece> pieces, ByteArrayOutputStream bytes) {

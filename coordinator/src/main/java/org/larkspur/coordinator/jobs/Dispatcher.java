@@ -1,5 +1,9 @@
 package org.larkspur.coordinator.jobs;
 
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.coordinator.federation.Absence;
+import java.util.HashSet;
+import java.util.stream.Collectors;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -38,8 +42,15 @@ final class Dispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
     private static final Duration BETWEEN_TRIES_TO_START = Duration.ofSeconds(1);
 
+    private static final Duration BETWEEN_EXPIRIES = Duration.ofMinutes(1);
+
+    /** After so long a job that may wait for hours gives up its place and memory. A restart is usually over sooner. */
+    private static final Duration LONG_SILENCE = Duration.ofSeconds(15);
+
     private static final class Tracked {
         final Job job;
+        /** Those of the attempt that it brings along, until that is taken up. */
+        final Map<String, String> storedVersions;
         /** Opens when the job has ended, or the leader term has. */
         final CountDownLatch settled = new CountDownLatch(1);
 
@@ -48,8 +59,15 @@ final class Dispatcher {
         long startNumber;
         Future<?> deadline;
 
-        Tracked(Job job) {
+        Optional<SiteWait> lastWait = Optional.empty();
+
+        Tracked(Job job, Map<String, String> storedVersions) {
             this.job = job;
+            this.storedVersions = storedVersions;
+        }
+
+        Map<String, String> versions() {
+            return attempt == null ? storedVersions : attempt.versions();
         }
 
         SlowSiteSurvey.Seen seen(Map<AttemptId, Set<SiteId>> awaited) {
@@ -69,6 +87,9 @@ final class Dispatcher {
     private final OutageWatch outages;
 
     private final Map<JobId, Tracked> tracked = new ConcurrentHashMap<>();
+    /** Those of them that wait for their sites outside the queue. */
+    private final Map<JobId, SiteWait> setAside = new ConcurrentHashMap<>();
+
     private final ScheduledThreadPoolExecutor deadlines = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("job-deadlines").daemon().factory());
     private final Scheduler.Repetition checkpointing;
@@ -103,7 +124,8 @@ final class Dispatcher {
                 memory,
                 checkpointer,
                 new Priorities(ledger, leaderTerm),
-                suspects);
+                suspects,
+                new ResumableJobs(ledger, leaderTerm, documents));
         checkpointing = Scheduler.system().every(Checkpointer.PERIOD, checkpointer::storeWhatIsDue);
         this.limits = limits;
         queue = new FairQueue(limits, context.priorities()::of, System::nanoTime);
@@ -111,6 +133,8 @@ final class Dispatcher {
         deadlines.setRemoveOnCancelPolicy(true);
         long rest = BETWEEN_TRIES_TO_START.toMillis();
         var _ = deadlines.scheduleWithFixedDelay(this::reconsider, rest, rest, TimeUnit.MILLISECONDS);
+        long minute = BETWEEN_EXPIRIES.toMillis();
+        var _ = deadlines.scheduleWithFixedDelay(context.resumable()::expire, minute, minute, TimeUnit.MILLISECONDS);
     }
 
     LeaderTerm leaderTerm() {
@@ -121,10 +145,32 @@ final class Dispatcher {
         return context.priorities();
     }
 
+    ResumableJobs resumable() {
+        return context.resumable();
+    }
+
+    /** The versions of all jobs that have not ended, or can be resumed. Takes no lock. */
+    Map<SiteId, Set<DataVersion>> heldVersions() {
+        // In this order, since a job that fails, or is resumed, passes from one to the other.
+        Set<Map<String, String>> distinct = new HashSet<>(context.resumable().versions());
+        tracked.values().forEach(job -> distinct.add(job.versions()));
+        distinct.addAll(context.resumable().versions());
+        return distinct.stream()
+                .flatMap(versions -> versions.entrySet().stream())
+                .distinct()
+                .collect(Collectors.groupingBy(
+                        pin -> new SiteId(pin.getKey()),
+                        Collectors.mapping(pin -> new DataVersion(pin.getValue()), Collectors.toSet())));
+    }
+
     /** Submissions that are still on their way into the ledger are not counted, so the limits are not exact. */
     synchronized void checkRoomFor(AnalystId analyst) {
-        if (queue.unfinished(analyst) >= limits.unfinishedPerAnalyst()) {
-            throw new Overloaded("you have %d unfinished jobs, the most allowed".formatted(queue.unfinished(analyst)));
+        long unfinished = queue.unfinished(analyst)
+                + setAside.keySet().stream()
+                        .filter(id -> tracked.get(id).job.analyst().equals(analyst))
+                        .count();
+        if (unfinished >= limits.unfinishedPerAnalyst()) {
+            throw new Overloaded("you have %d unfinished jobs, the most allowed".formatted(unfinished));
         }
         if (tracked.size() >= limits.unfinished()) {
             throw new Overloaded("the coordinator has %d unfinished jobs, the most allowed".formatted(tracked.size()));
@@ -134,7 +180,10 @@ final class Dispatcher {
     /** Does nothing for a job that it has already. */
     synchronized void enqueue(List<Job> jobs) {
         for (Job job : jobs) {
-            if (!stopped && !job.hasEnded() && tracked.putIfAbsent(job.id(), new Tracked(job)) == null) {
+            if (!stopped && !job.hasEnded() && !tracked.containsKey(job.id())) {
+                Map<String, String> versions =
+                        job.attempt() == 0 ? Map.of() : context.documents().storedVersions(job.id());
+                tracked.put(job.id(), new Tracked(job, versions));
                 queue.add(job.analyst(), job.id());
             }
         }
@@ -143,7 +192,7 @@ final class Dispatcher {
 
     /** Records the failure first and stops the thread second, so the job ends at once whatever the thread is at. */
     void fail(JobId id, JobError failure) {
-        JobDocuments.fail(leaderTerm, id, progress(id).failed(failure));
+        context.resumable().fail(id, progress(id).failed(failure));
         LOG.info("job {}: told to end with {}", id, failure.code());
         synchronized (this) {
             Tracked job = tracked.get(id);
@@ -182,7 +231,10 @@ final class Dispatcher {
     }
 
     Optional<String> reasonToWait(Job job) {
-        return waitReasons.apply(new AttemptId(job.id(), job.attempt())).or(() -> reasonToWaitHere(job));
+        return Optional.ofNullable(setAside.get(job.id()))
+                .map(SiteWait::reason)
+                .or(() -> waitReasons.apply(new AttemptId(job.id(), job.attempt())))
+                .or(() -> reasonToWaitHere(job));
     }
 
     private synchronized Optional<String> reasonToWaitHere(Job job) {
@@ -202,7 +254,7 @@ final class Dispatcher {
                 .orElse(Duration.ZERO);
         return new JobLoad(
                 queue.running(),
-                queue.waiting(),
+                queue.waiting() + setAside.size(),
                 context.memory().waiting(),
                 context.memory().held(),
                 longestWait);
@@ -230,14 +282,56 @@ final class Dispatcher {
 
     private void reconsider() {
         try {
+            List<Absence> absences = context.engine().absences();
+            reviewThoseSetAside(absences);
             rearrange();
+            secureThoseHeldUpBy(absences);
         } catch (Error e) { // The executor would swallow it, and never call again.
             FatalErrors.cannotGoOn(e);
         }
     }
 
+    private void secureThoseHeldUpBy(List<Absence> absences) {
+        if (absences.isEmpty()) {
+            return;
+        }
+        context.engine().sitesAwaited().forEach((id, sites) -> absences.stream()
+                .filter(absence -> sites.contains(absence.site()))
+                .map(Absence::silence)
+                .max(Comparator.naturalOrder())
+                .ifPresent(silence -> {
+                    context.checkpointer().hurry(id);
+                    // Later than that, it is started only to be set aside.
+                    if (silence.compareTo(LONG_SILENCE) > 0 && silence.compareTo(Absence.USUAL_PATIENCE) < 0) {
+                        suspendIfItWaitsLonger(id.job());
+                    }
+                }));
+    }
+
+    private synchronized void suspendIfItWaitsLonger(JobId id) {
+        find(id).filter(job -> job.hasThread && job.attempt.waitsLonger()).ifPresent(job -> job.attempt.suspend());
+    }
+
+    private void reviewThoseSetAside(List<Absence> absences) {
+        Map<JobId, JobError> overdue = new HashMap<>();
+        synchronized (this) {
+            setAside.forEach((id, wait) -> {
+                Job job = tracked.get(id).job;
+                switch (wait.next(absences, JobMetrics.since(job.acceptedAt()), System.nanoTime())) {
+                    case WAIT -> {}
+                    case GIVE_UP -> overdue.put(id, wait.failure());
+                    case TRY_AGAIN -> {
+                        setAside.remove(id);
+                        queue.add(job.analyst(), id);
+                    }
+                }
+            });
+        }
+        overdue.forEach(this::fail);
+    }
+
     private void rearrange() {
-        Set<JobId> jobs = jobsIfAnyWaits();
+        Set<JobId> jobs = jobsIfAnyWaits(context.engine().hasOutage());
         outages.retain(jobs);
         Function<JobId, Optional<OutageWatch.Known>> known = id -> attempt(id).flatMap(Attempt::knownNeeds);
         Map<JobId, Availability> surveyed = new HashMap<>(outages.survey(jobs, known));
@@ -268,6 +362,7 @@ final class Dispatcher {
     private synchronized SlowSiteSurvey surveyOf(Map<AttemptId, Set<SiteId>> awaited) {
         return new SlowSiteSurvey(
                 tracked.values().stream()
+                        .filter(job -> !setAside.containsKey(job.job.id()))
                         .sorted(Comparator.comparingLong(job -> -job.startNumber))
                         .map(job -> job.seen(awaited))
                         .toList(),
@@ -304,8 +399,14 @@ final class Dispatcher {
                 .map(job -> job.attempt);
     }
 
-    private synchronized Set<JobId> jobsIfAnyWaits() {
-        return queue.waiting() > 0 || context.memory().waiting() > 0 ? Set.copyOf(tracked.keySet()) : Set.of();
+    /** One that is about to be suspended for a long wait counts too, or the queue would start it again at once. */
+    private synchronized Set<JobId> jobsIfAnyWaits(boolean hasOutage) {
+        boolean anyWaits = queue.waiting() > 0
+                || context.memory().waiting() > 0
+                || (hasOutage && tracked.values().stream().anyMatch(job -> job.hasThread && job.attempt.waitsLonger()));
+        return anyWaits
+                ? tracked.keySet().stream().filter(id -> !setAside.containsKey(id)).collect(Collectors.toSet())
+                : Set.of();
     }
 
     private synchronized void startWhatFits() {
@@ -340,12 +441,23 @@ final class Dispatcher {
     /** A cancelled job keeps its place until its thread has really gone. */
     private synchronized void threadEnded(Tracked job) {
         job.hasThread = false;
-        if (job.attempt.isSuspended()) {
-            queue.putBack(job.job.analyst(), job.job.id());
-            startWhatFits();
-        } else {
+        if (!job.attempt.isSuspended()) {
             release(job);
+            return;
         }
+        job.attempt.siteWait().ifPresentOrElse(
+                wait -> setAside(job, wait), () -> queue.putBack(job.job.analyst(), job.job.id()));
+        startWhatFits();
+    }
+
+    /** Its time to run begins anew when it goes on. */
+    private void setAside(Tracked job, SiteWait wait) {
+        LOG.info("job {}: set aside until its sites are back", job.job.id());
+        queue.remove(job.job.analyst(), job.job.id());
+        job.deadline.cancel(false);
+        job.deadline = null;
+        job.lastWait = Optional.of(wait.after(job.lastWait));
+        setAside.put(job.job.id(), wait);
     }
 
     private synchronized void release(Tracked job) {
@@ -355,6 +467,7 @@ final class Dispatcher {
         if (job.deadline != null) {
             job.deadline.cancel(false);
         }
+        setAside.remove(job.job.id());
         tracked.remove(job.job.id());
         queue.remove(job.job.analyst(), job.job.id());
         job.settled.countDown();

@@ -80,6 +80,15 @@ public final class JobDocuments {
                 ledger.pieces(id, Document.RECOVERY), index -> ledger.readPiece(id, Document.RECOVERY, index));
     }
 
+    /** Those that the job's stored replies rest on, by the name of each site. */
+    Map<String, String> storedVersions(JobId id) {
+        return recovery(id).<Map<String, String>>map(RecoveryLog::versions).orElse(Map.of());
+    }
+
+    boolean hasReplies(JobId id) {
+        return ledger.pieces(id, Document.RECOVERY) > 0;
+    }
+
     /** Has the log store all its replies, and answer the attempt's next run from them. */
     void rewind(JobId id, RecoveryLog log) throws InterruptedException {
         log.suspend();
@@ -110,8 +119,10 @@ public final class JobDocuments {
     }
 
     static void accept(LeaderTerm leaderTerm, JobId id, String requestId, JobRequest request, byte[] plan) {
+        Command.Accept accept =
+                new Command.Accept(id, request.submission().analyst(), requestId, System.currentTimeMillis());
         leaderTerm.commit(
-                new Command.Accept(id, request.submission().analyst(), requestId, System.currentTimeMillis()),
+                request.resumes() == null ? accept : new Command.CarryOn(accept, request.resumes()),
                 Map.of(Document.REQUEST, encode(request, "script"), Document.PLAN, plan));
     }
 

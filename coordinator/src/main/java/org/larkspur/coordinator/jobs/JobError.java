@@ -27,6 +27,19 @@ public record JobError(String code, String message, Integer line, String hint, R
                 e.refusal().orElse(null));
     }
 
+    /** Whether the job has failed only for want of a site. */
+    public boolean lackedASite() {
+        return code.equals(ErrorCode.SITE_UNREACHABLE.name());
+    }
+
+    JobError adding(String toMessage) {
+        return new JobError(code, message + toMessage, line, hint, refusal);
+    }
+
+    JobError offeringToResume() {
+        return new JobError(code, message, line, hint + " Or resume the job within a day, to go on where it stopped.", refusal);
+    }
+
     /** The hint of a refusal about keys says for itself whom to leave out. */
     private static String hintOf(LarkspurException e) {
         return e.refusal()

@@ -1,5 +1,9 @@
 package org.larkspur.coordinator.jobs;
 
+import java.util.Map;
+import java.util.Set;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.SiteId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -129,6 +133,7 @@ public final class Jobs implements Leadership, AutoCloseable {
         JobDocuments.accept(leading.leaderTerm(), id, requestId, request, planOf(request));
         LOG.info("job {}: accepted from {}", id, analyst);
         leading.enqueue(List.of(ledger.job(id).orElseThrow()));
+        Optional.ofNullable(request.resumes()).ifPresent(leading.resumable()::forget);
         return id;
     }
 
@@ -191,10 +196,26 @@ public final class Jobs implements Leadership, AutoCloseable {
         return Optional.of(job.hasEnded() ? finalStatus(job) : new JobStatus(job, progress, leading.reasonToWait(job)));
     }
 
-    /** A job that has already ended stays as it is. */
+    /** The job that the analyst submitted under that request id. */
+    public Optional<JobId> requested(AnalystId analyst, String requestId) {
+        return ledger.requested(analyst, requestId).map(Job::id);
+    }
+
+    /** Whether the job has failed for want of a site, and a new one can go on where it stopped. */
+    public boolean isResumable(JobStatus status) {
+        AttemptReport report = status.report();
+        return report.error() != null
+                && report.error().lackedASite()
+                && (report.versions().isEmpty() || documents.hasReplies(status.job().id()));
+    }
+
+    /** A job that has already ended stays as it is, but can no longer be resumed. */
     public Optional<JobStatus> cancel(AnalystId analyst, JobId id) throws IOException, InterruptedException {
         if (own(analyst, id).filter(job -> !job.hasEnded()).isPresent()) {
             leading().fail(id, CANCELLED);
+        }
+        if (own(analyst, id).isPresent() && documents.hasReplies(id)) {
+            leading().resumable().drop(id);
         }
         return status(analyst, id, Duration.ZERO);
     }
@@ -239,6 +260,11 @@ public final class Jobs implements Leadership, AutoCloseable {
         return current != null && current.isPending(attempt);
     }
 
+    /** The versions that the sites must keep for jobs. Empty until this leader knows them. Takes no lock. */
+    public Optional<Map<SiteId, Set<DataVersion>>> heldVersions() {
+        return Optional.ofNullable(dispatcher).map(Dispatcher::heldVersions);
+    }
+
     public JobLoad load() {
         return Optional.ofNullable(dispatcher).map(Dispatcher::load).orElse(JobLoad.NONE);
     }
@@ -259,7 +285,7 @@ public final class Jobs implements Leadership, AutoCloseable {
             throw new RequestIdReused(earlier.id(), difference(first, request.submission()));
         }
         if (!accepted.options().equals(request.options())) {
-            throw new RequestIdReused(earlier.id(), "another tolerance or forced plan");
+            throw new RequestIdReused(earlier.id(), "another tolerance, wait or forced plan");
         }
         return earlier.id();
     }

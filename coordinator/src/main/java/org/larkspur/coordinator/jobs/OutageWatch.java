@@ -39,9 +39,9 @@ final class OutageWatch {
     /** The datasets of a job's attempt, which may be more than its script was expected to read, and the sites that it has pinned, if any. */
     record Known(Set<DatasetName> datasets, Set<SiteId> pinned) {}
 
-    private record Need(SiteChoice choice, Set<DatasetName> datasets, boolean isRepeat) {
+    private record Need(SiteChoice choice, Set<DatasetName> datasets, boolean mustStartToFail) {
         Need given(Known known) {
-            return new Need(known.pinned.isEmpty() ? choice : SiteChoice.only(known.pinned), known.datasets, isRepeat);
+            return new Need(known.pinned.isEmpty() ? choice : SiteChoice.only(known.pinned), known.datasets, mustStartToFail);
         }
     }
 
@@ -81,7 +81,7 @@ final class OutageWatch {
                     if (nanos.getAsLong() - began >= MOST_TIME_FOR_SCRIPTS.toNanos()) {
                         continue;
                     }
-                    needs.put(job, needOf(documents.request(job).submission()));
+                    needs.put(job, needOf(documents.request(job), engine));
                 }
                 Need now = known.apply(job).map(needs.get(job)::given).orElse(needs.get(job));
                 found.put(job, asked.computeIfAbsent(now, question));
@@ -93,22 +93,34 @@ final class OutageWatch {
     }
 
     /** A repeat has its first run's sites, whoever holds its datasets by now. */
-    private Need needOf(Submission job) {
+    private static Need needOf(JobRequest request, Engine engine) {
+        Submission job = request.submission();
         Set<DatasetName> datasets = job.repeatedDatasets().orElseGet(() -> engine.datasets(job));
         return job.repeats() == null
-                ? new Need(job.choice(), datasets, false)
+                ? new Need(job.choice(), datasets, request.options().waitsLonger())
                 : new Need(SiteChoice.only(sitesOf(job.repeats().versions())), datasets, true);
+    }
+
+    /** Those that an attempt of the job would open at. Empty if even that cannot be known without some site. */
+    static Set<SiteId> sitesOf(JobRequest request, Optional<Known> known, Engine engine) {
+        try {
+            Need need = needOf(request, engine);
+            Need now = known.map(need::given).orElse(need);
+            return engine.sitesOf(now.choice, now.datasets);
+        } catch (LarkspurException _) {
+            return Set.of();
+        }
     }
 
     static Set<SiteId> sitesOf(Map<String, String> versions) {
         return versions.keySet().stream().map(SiteId::new).collect(Collectors.toSet());
     }
 
-    /** Of surveyed jobs that have pinned nothing, those that would fail at once, by their errors. A repeat has its first run's sites. */
+    /** Of surveyed jobs that have pinned nothing, those that would fail at once, by their errors. A repeat has its first run's sites, and another job may wait. */
     Map<JobError, List<JobId>> failuresOf(List<JobId> jobs) {
         Map<JobError, List<JobId>> failures = new HashMap<>();
         jobs.stream()
-                .filter(job -> !needs.get(job).isRepeat)
+                .filter(job -> !needs.get(job).mustStartToFail)
                 .collect(Collectors.groupingBy(needs::get))
                 .forEach((need, alike) -> {
                     try {

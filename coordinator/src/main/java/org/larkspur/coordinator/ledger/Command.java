@@ -35,7 +35,16 @@ public sealed interface Command {
     /** Has no effect if the job has ended. */
     record Fail(JobId job, long time) implements Command {}
 
-    /** The same for many jobs, each of which gets the attached report. */
+    /** The same, but the job keeps its recovery log for {@link Retention#OF_REPLIES}, so that another can carry it on. */
+    record FailResumably(JobId job, long time) implements Command {}
+
+    /** Accepts a job whose first attempt has the recovery log that a failed job kept, if that job still does. */
+    record CarryOn(Accept accept, JobId failed) implements Command {}
+
+    /** Drops the recovery log that a failed job has kept. */
+    record DropReplies(JobId job) implements Command {}
+
+    /** As {@link Fail}, for many jobs, each of which gets the attached report. */
     record FailAll(List<JobId> jobs, long time) implements Command {}
 
     /**
@@ -53,7 +62,7 @@ public sealed interface Command {
     record Inaugurate(long leastTerm) implements Command {}
 
     /**
-     * Moves the ledger's clock, by no more than the time for which its writer has led, and forgets the oldest jobs.
+     * Moves the ledger's clock, by no more than the time for which its writer has led, and forgets the oldest jobs and replies.
      *
      * @param keptMillis the longest of the coordinators' settings, as the leader knows them, so that all coordinators forget the same jobs
      */

@@ -6,6 +6,6 @@ public enum Document {
     PLAN,
     REPORT,
     OUTPUTS,
-    /** What the next leader needs to carry the current attempt on. It goes when the attempt ends. */
+    /** What the next leader needs to carry the current attempt on. It goes when the attempt ends, unless the job can be resumed. */
     RECOVERY
 }

@@ -90,6 +90,11 @@ public record JobRow(Job job, Map<Document, List<Piece>> documents, long endedOn
                 .plus(Document.REPORT, Piece.of(new byte[0]));
     }
 
+    /** Whether it has failed, and another job can carry it on. */
+    boolean keepsReplies() {
+        return job.hasEnded() && !pieces(Document.RECOVERY).isEmpty();
+    }
+
     public boolean wasGivenUp() {
         return pieces(Document.REPORT).stream().anyMatch(piece -> piece.length() == 0);
     }
@@ -104,7 +109,7 @@ public record JobRow(Job job, Map<Document, List<Piece>> documents, long endedOn
         }
         JobRow merged = new JobRow(job, Map.of(), endedOnClock);
         for (Place place : places()) {
-            List<Piece> theirs = other.pieces(place.document());
+            List<Piece> theirs = place.document() == Document.RECOVERY ? List.of() : other.pieces(place.document());
             boolean taken = place.piece().wasLost() && job.hasEndedAs(other.job) && place.index() < theirs.size();
             merged = merged.plus(place.document(), taken ? theirs.get(place.index()) : place.piece());
         }

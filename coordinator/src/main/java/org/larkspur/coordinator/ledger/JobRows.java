@@ -130,6 +130,21 @@ final class JobRows {
                 limit);
     }
 
+    /** From the first time on the ledger's clock, and before the second. */
+    List<Stored> endedBetween(long from, long to) throws IOException {
+        return select("INDEXED BY by_end WHERE ended_on_clock >= ? AND ended_on_clock < ?", Job::hasEnded, from, to);
+    }
+
+    /** Of the jobs that have ended since then. */
+    List<Stored> keepingReplies(long since) throws IOException {
+        return select(
+                "INDEXED BY by_end WHERE ended_on_clock >= ? AND "
+                        + "EXISTS (SELECT 1 FROM pieces WHERE job = number AND document = ?)",
+                Job::hasEnded,
+                since,
+                Document.RECOVERY.name());
+    }
+
     List<Stored> after(long number, int limit) throws IOException {
         return select("WHERE number > ? ORDER BY number LIMIT ?", _ -> true, number, limit);
     }

@@ -100,6 +100,13 @@ public final class JobTable implements Closeable {
                         entry,
                         row -> row.without(Document.RECOVERY).as(row.job().ended(Job.Outcome.COMPLETED, time), clock));
             case Command.Fail(JobId id, long time) -> fail(List.of(id), time, entry);
+            case Command.FailResumably(JobId id, long time) ->
+                change(
+                        rows.unfinished(id),
+                        entry,
+                        row -> row.without(Document.OUTPUTS).as(row.job().ended(Job.Outcome.FAILED, time), clock));
+            case Command.CarryOn carryOn -> carryOn(carryOn, entry);
+            case Command.DropReplies(JobId id) -> dropReplies(rows.find(id).stream().toList());
             case Command.FailAll(List<JobId> ids, long time) -> fail(ids, time, entry);
             case Command.Import imported -> takeIn(imported, entry);
             case Command.Put put -> put(put);
@@ -218,6 +225,10 @@ public final class JobTable implements Closeable {
         return jobsIn(rows.unfinished());
     }
 
+    synchronized List<Job> resumable() throws IOException {
+        return jobsIn(rows.keepingReplies(clock - Retention.OF_REPLIES.toMillis()));
+    }
+
     synchronized List<Job> newestOf(AnalystId analyst, JobCursor before, int limit) throws IOException {
         return jobsIn(rows.newestOf(analyst, before, limit));
     }
@@ -328,6 +339,35 @@ public final class JobTable implements Closeable {
         }
     }
 
+    /** The pieces are copied unchecked, so that damage at one coordinator cannot make its table differ. */
+    private void carryOn(Command.CarryOn carryOn, LedgerEntry entry) throws IOException {
+        Command.Accept accept = carryOn.accept();
+        boolean isNew = rows.find(accept.job()).isEmpty();
+        accept(accept, entry);
+        Optional<Stored> failed =
+                rows.find(carryOn.failed()).filter(stored -> stored.row().keepsReplies());
+        if (isNew && failed.isPresent()) {
+            Optional<Stored> heir = rows.unfinished(accept.job());
+            JobRow row = heir.orElseThrow().row();
+            for (Piece piece : failed.get().row().pieces(Document.RECOVERY)) {
+                row = row.plus(Document.RECOVERY, piece);
+            }
+            rows.write(
+                    heir,
+                    row.as(row.job().started(1, accept.time()), clock),
+                    place -> rows.bytesAt(failed.get().number(), place));
+            dropReplies(List.of(failed.get()));
+        }
+    }
+
+    private void dropReplies(List<Stored> jobs) throws IOException {
+        for (Stored stored : jobs) {
+            if (stored.row().keepsReplies()) {
+                rows.write(Optional.of(stored), stored.row().without(Document.RECOVERY), this::read);
+            }
+        }
+    }
+
     private void fail(List<JobId> ids, long time, LedgerEntry entry) throws IOException {
         for (JobId id : ids) {
             change(
@@ -375,6 +415,8 @@ public final class JobTable implements Closeable {
     }
 
     private void age(Command.Age age) throws IOException {
+        long oldest = clock - Retention.OF_REPLIES.toMillis();
+        dropReplies(rows.endedBetween(oldest, oldest + age.millis()));
         clock += age.millis();
         for (Stored expired : rows.endedBefore(clock - age.keptMillis(), age.mostForgotten())) {
             rows.delete(expired);

@@ -139,6 +139,11 @@ public final class Ledger implements Closeable {
         return table().unfinished();
     }
 
+    /** The failed jobs that still have their stored replies. */
+    public List<Job> resumable() {
+        return ask(JobTable::resumable);
+    }
+
     /** The newest first. They are read a few at a time, so that entries are applied meanwhile. */
     public List<Job> jobsOf(AnalystId analyst, JobCursor before, int limit) {
         List<Job> jobs = new ArrayList<>();

@@ -37,9 +37,10 @@ public record LedgerEntry(long term, Command command, Map<Document, byte[]> atta
         this(term, command, attachments, Map.of());
     }
 
-    /** Each document's attachment holds its small pieces, one after another. */
-    public static LedgerEntry importing(JobRow row, List<JobId> displaced, JobTable.Contents contents)
+    /** Each document's attachment holds its small pieces, one after another. Stored replies would not fit, and are left behind. */
+    public static LedgerEntry importing(JobRow whole, List<JobId> displaced, JobTable.Contents contents)
             throws IOException {
+        JobRow row = whole.without(Document.RECOVERY);
         Map<Document, byte[]> attachments = new EnumMap<>(Document.class);
         for (Document document : row.documents().keySet()) {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();

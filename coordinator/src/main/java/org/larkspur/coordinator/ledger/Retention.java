@@ -17,6 +17,9 @@ public record Retention(Duration age, int jobs, long bytes, int logEntries) {
     /** How often a leader moves the ledger's clock, and by how much. */
     static final Duration TICK = Duration.ofMinutes(1);
 
+    /** For which a job that failed for want of a site can be resumed. It may fail just before a tick. */
+    static final Duration OF_REPLIES = Duration.ofDays(1).plus(TICK);
+
     static final Duration FOR_EVER = Duration.ofDays(365_000);
 
     /** In whole ticks. A job may end just before a tick, so any other age could be reached up to a tick too early. */

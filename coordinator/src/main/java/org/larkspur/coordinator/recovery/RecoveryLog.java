@@ -1,5 +1,10 @@
 package org.larkspur.coordinator.recovery;
 
+import java.util.Collections;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.planner.Question;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,6 +67,9 @@ public final class RecoveryLog implements AutoCloseable {
     private final List<RecoveryPiece.StoredReply> unstored = new ArrayList<>();
     private final AttemptTimer timer = new AttemptTimer(System::nanoTime);
     private final long begunAtMillis = System.currentTimeMillis();
+    private final LargeReplies large = new LargeReplies(MOST_STORED_BYTES);
+    private volatile boolean storesLargeReplies;
+    private volatile SortedMap<String, String> versions;
     private int unstoredBytes;
     private RecoveryPiece.State lastTaken = RecoveryPiece.State.getDefaultInstance();
     private volatile Federation federation;
@@ -78,6 +86,7 @@ public final class RecoveryLog implements AutoCloseable {
         this.lostLeaders = inherited.map(LostLeaders::new).orElseGet(LostLeaders::new);
         this.inherited = inherited;
         this.state = inherited.map(RecoveryPiece.State::toBuilder).orElseGet(RecoveryPiece.State::newBuilder);
+        this.versions = Collections.unmodifiableSortedMap(new TreeMap<>(state.getVersionsMap()));
         this.told = new RecordedConditions.Answers(state);
     }
 
@@ -164,6 +173,25 @@ public final class RecoveryLog implements AutoCloseable {
         store.awaitNextPiece();
     }
 
+    /** As {@link #suspend}, for an attempt that will be closed, and go on from what the ledger has alone. */
+    public void storeAll() throws InterruptedException {
+        storeLargeReplies();
+        suspend();
+        while (large.hasUnsent()) {
+            store.awaitNextPiece();
+        }
+    }
+
+    /** From now on the ledger gets the {@link LargeReplies} too, the earlier ones included. */
+    public void storeLargeReplies() {
+        storesLargeReplies = true;
+    }
+
+    /** Whether a slice of a large reply waits to be taken. Each piece has room for one. */
+    public boolean hasSlices() {
+        return storesLargeReplies && large.hasUnsent();
+    }
+
     /** Answers the next run from these pieces. */
     public void replayFrom(int count, Pieces pieces) {
         earlier = new StoredReplies(count, pieces);
@@ -175,6 +203,7 @@ public final class RecoveryLog implements AutoCloseable {
         state.setProtocol(ProtocolVersion.CURRENT).clearUnpinned().clearDatasets();
         read.stream().map(DatasetName::name).sorted().forEach(state::addDatasets);
         opened.versions().forEach((site, version) -> state.putVersions(site.name(), version.name()));
+        versions = Collections.unmodifiableSortedMap(new TreeMap<>(state.getVersionsMap()));
         federation = opened;
         return wasUnpinned;
     }
@@ -182,6 +211,7 @@ public final class RecoveryLog implements AutoCloseable {
     /** Lets the sites drop the attempt's versions, after which no leader may be able to carry it on. */
     @Override
     public void close() {
+        large.close();
         if (federation != null) {
             federation.close();
         }
@@ -224,15 +254,23 @@ public final class RecoveryLog implements AutoCloseable {
                     .toList());
             computesUnlessReplaying();
             Map<Lineage, Combined> replies = new HashMap<>();
-            stored.forEach((key, reply) -> ReplyCodec.decode(reply).ifPresent(combined -> replies.put(key, combined)));
+            stored.forEach((key, reply) -> (reply.getLarge() ? large.find(key).or(() -> earlier.large(key)) : Optional.of(reply))
+                    .flatMap(ReplyCodec::decode)
+                    .ifPresent(combined -> replies.put(key, combined)));
             Round rest = round.without(
                     request -> replies.containsKey(request.question().lineage()));
             List<Combined> fresh = source.answer(rest);
             List<RecoveryPiece.StoredReply> news = new ArrayList<>();
+            int room = roomForReplies();
             for (int i = 0; i < fresh.size(); i++) {
-                Lineage key = rest.requests().get(i).question().lineage();
-                if (replies.put(key, fresh.get(i)) == null && !stored.containsKey(key)) {
-                    news.add(ReplyCodec.encode(key, fresh.get(i)));
+                Question question = rest.requests().get(i).question();
+                if (replies.put(question.lineage(), fresh.get(i)) == null) {
+                    boolean hasItsPlace = stored.containsKey(question.lineage());
+                    RecoveryPiece.StoredReply reply = encode(question, fresh.get(i), hasItsPlace ? 0 : room);
+                    if (!hasItsPlace) {
+                        news.add(reply);
+                        room -= reply.getSerializedSize();
+                    }
                 }
             }
             add(news);
@@ -240,6 +278,31 @@ public final class RecoveryLog implements AutoCloseable {
                     .map(request -> replies.get(request.question().lineage()))
                     .toList();
         };
+    }
+
+    /** @param room the bytes that it may take in a piece. A reply that needs more goes among the large ones, and keeps only its place */
+    private RecoveryPiece.StoredReply encode(Question question, Combined combined, int room) {
+        RecoveryPiece.StoredReply reply = ReplyCodec.encode(question.lineage(), combined);
+        if (reply.hasCells() ? reply.getSerializedSize() <= room : isCommon(question.fragment())) {
+            return reply;
+        }
+        RecoveryPiece.StoredReply whole = reply.hasCells() ? reply : ReplyCodec.encodeWhole(question.lineage(), combined);
+        if (!whole.hasCells()) {
+            return whole;
+        }
+        large.add(whole);
+        return ReplyCodec.placeOf(whole);
+    }
+
+    /** A table that rests on no coefficients is the same for many jobs, and the sites cache it. It is cheaper to ask again. */
+    private static boolean isCommon(Fragment fragment) {
+        return fragment instanceof Fragment.Moments
+                && RowExpr.inputsFirst(fragment.roots()).stream()
+                        .noneMatch(node -> node.op().unperturbed() instanceof RowOp.Product);
+    }
+
+    private synchronized int roomForReplies() {
+        return MOST_UNSTORED_BYTES / 8 * 7 - unstoredBytes;
     }
 
     public boolean isResumed() {
@@ -250,9 +313,9 @@ public final class RecoveryLog implements AutoCloseable {
         return List.copyOf(state.getDatasetsList());
     }
 
-    /** Empty until the attempt has pinned any. */
-    public synchronized SortedMap<String, String> versions() {
-        return new TreeMap<>(state.getVersionsMap());
+    /** Empty until the attempt has pinned any. Takes no lock. */
+    public SortedMap<String, String> versions() {
+        return versions;
     }
 
     /** Under all the attempt's leaders. */
@@ -299,6 +362,12 @@ public final class RecoveryLog implements AutoCloseable {
             state.setStoredBytes(state.getStoredBytes() + unstoredBytes);
             lostLeaders.replyStored();
         }
+        if (storesLargeReplies && (!withReplies || state.getStoredBytes() >= MOST_STORED_BYTES)) {
+            large.sendNone();
+        } else if (storesLargeReplies && unstoredBytes <= MOST_UNSTORED_BYTES / 2) {
+            large.takeSlice().ifPresent(piece::setSlice);
+            state.setStoredBytes(state.getStoredBytes() + piece.getSlice().getSerializedSize());
+        }
         unstored.clear();
         unstoredBytes = 0;
         Federation.Traffic traffic = traffic();
@@ -314,15 +383,12 @@ public final class RecoveryLog implements AutoCloseable {
                 : Optional.of(piece.setState(lastTaken).build().toByteArray());
     }
 
-    /** One round's replies. If the ledger is too far behind they lose their cells, and in the end their place too. */
+    /** One round's replies. If the ledger is too far behind, they are dropped. */
     private synchronized void add(List<RecoveryPiece.StoredReply> replies) {
         for (RecoveryPiece.StoredReply reply : replies) {
-            RecoveryPiece.StoredReply kept = unstoredBytes + reply.getSerializedSize() <= MOST_UNSTORED_BYTES / 8 * 7
-                    ? reply
-                    : ReplyCodec.withoutCells(reply);
             if (unstoredBytes < MOST_UNSTORED_BYTES) {
-                unstored.add(kept);
-                unstoredBytes += kept.getSerializedSize();
+                unstored.add(reply);
+                unstoredBytes += reply.getSerializedSize();
             }
         }
     }

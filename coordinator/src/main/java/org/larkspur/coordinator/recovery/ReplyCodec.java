@@ -12,26 +12,35 @@ import org.larkspur.protocol.codec.Matrices;
 
 /** Combined replies as they are stored: bit for bit, since each decides the lineage of the questions after it. */
 final class ReplyCodec {
-    /** The sites cache tables of moments, and a large one is the same for many jobs. It is cheaper to ask again. */
     private static final int MOST_CELLS_OF_A_TABLE = 64 * 64;
 
     private static final int MOST_CELLS = 1 << 16;
+    private static final int MOST_CELLS_OF_ANY = 1 << 20;
 
     private ReplyCodec() {}
 
     /** A large reply or a refusal keeps only its place, which tells a replay that it has not gone astray. */
     static StoredReply encode(Lineage key, Combined reply) {
+        return encode(key, reply, MOST_CELLS, MOST_CELLS_OF_A_TABLE);
+    }
+
+    /** For {@link LargeReplies}. */
+    static StoredReply encodeWhole(Lineage key, Combined reply) {
+        return encode(key, reply, MOST_CELLS_OF_ANY, MOST_CELLS_OF_ANY);
+    }
+
+    private static StoredReply encode(Lineage key, Combined reply, int mostCells, int mostCellsOfATable) {
         StoredReply.Builder stored = StoredReply.newBuilder().setQuestion(Identifiers.encode(key));
         switch (reply) {
             case Combined.Exact(Reply.Value(Matrix cells, Optional<Matrix> _))
-            when cells.values().length <= MOST_CELLS -> stored.setCells(Matrices.aggregate(cells));
+            when cells.values().length <= mostCells -> stored.setCells(Matrices.aggregate(cells));
             case Combined.Summed(Total total, Optional<Matrix> ifRepeated)
-            when total.magnitudes().length <= MOST_CELLS -> {
+            when total.magnitudes().length <= mostCells -> {
                 encode(total, stored);
                 ifRepeated.map(Matrices::aggregate).ifPresent(stored::setMagnitudesIfRepeated);
             }
             case Combined.Tabled table
-            when table.total().magnitudes().length <= MOST_CELLS_OF_A_TABLE ->
+            when table.total().magnitudes().length <= mostCellsOfATable ->
                 encode(
                         table.total(),
                         stored.setLeftPivot(Matrices.aggregate(table.leftPivot()))
@@ -41,8 +50,9 @@ final class ReplyCodec {
         return stored.build();
     }
 
-    static StoredReply withoutCells(StoredReply reply) {
-        return StoredReply.newBuilder().setQuestion(reply.getQuestion()).build();
+    /** What stands in the order of the replies for one that is among the {@link LargeReplies}. */
+    static StoredReply placeOf(StoredReply large) {
+        return StoredReply.newBuilder().setQuestion(large.getQuestion()).setLarge(true).build();
     }
 
     static Optional<Combined> decode(StoredReply reply) {

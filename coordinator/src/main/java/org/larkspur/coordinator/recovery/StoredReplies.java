@@ -1,5 +1,8 @@
 package org.larkspur.coordinator.recovery;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Optional;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +24,9 @@ final class StoredReplies {
     private final RecoveryLog.Pieces pieces;
     private final Map<Lineage, RecoveryPiece.StoredReply> piece = new HashMap<>();
     private int next;
+
+    /** For each large reply, the pieces that hold its slices. Null until one is wanted, since it takes a read of every piece. */
+    private Map<Lineage, List<Integer>> slices;
 
     StoredReplies(int count, RecoveryLog.Pieces pieces) {
         this.count = count;
@@ -53,13 +59,60 @@ final class StoredReplies {
         return found;
     }
 
-    private void read(int index) {
-        try {
-            RecoveryPiece.parseFrom(pieces.read(index))
-                    .getRepliesList()
-                    .forEach(reply -> piece.putIfAbsent(Identifiers.decode(reply.getQuestion()), reply));
-        } catch (IOException e) {
-            LOG.warn("some stored replies are lost, and the sites will be asked again: {}", e.getMessage());
+    /** Empty unless all its slices were stored. */
+    Optional<RecoveryPiece.StoredReply> large(Lineage question) {
+        if (slices == null) {
+            slices = findSlices();
         }
+        ByteString bytes = ByteString.EMPTY;
+        try {
+            for (int index : slices.getOrDefault(question, List.of())) {
+                bytes = bytes.concat(RecoveryPiece.parseFrom(pieces.read(index)).getSlice().getBytes());
+            }
+            return bytes.isEmpty() ? Optional.empty() : Optional.of(RecoveryPiece.StoredReply.parseFrom(bytes));
+        } catch (IOException e) {
+            noteLoss(e);
+            return Optional.empty();
+        }
+    }
+
+    /** A leader begins each reply with its first slice, so the slices of two leaders are never joined. */
+    private Map<Lineage, List<Integer>> findSlices() {
+        Map<Lineage, List<Integer>> whole = new HashMap<>();
+        List<Integer> run = new ArrayList<>();
+        RecoveryPiece.Slice first = RecoveryPiece.Slice.getDefaultInstance();
+        for (int index = 0; index < count; index++) {
+            Optional<RecoveryPiece> found = parsed(index);
+            RecoveryPiece.Slice slice = found.orElse(RecoveryPiece.getDefaultInstance()).getSlice();
+            if (found.isEmpty() || (slice.hasQuestion() && slice.getIndex() == 0)) {
+                run = new ArrayList<>();
+                first = slice;
+            }
+            if (slice.hasQuestion() && slice.getQuestion().equals(first.getQuestion()) && slice.getIndex() == run.size()) {
+                run.add(index);
+                if (run.size() == slice.getCount()) {
+                    whole.put(Identifiers.decode(slice.getQuestion()), run);
+                }
+            }
+        }
+        return whole;
+    }
+
+    private void read(int index) {
+        parsed(index).ifPresent(found -> found.getRepliesList()
+                .forEach(reply -> piece.putIfAbsent(Identifiers.decode(reply.getQuestion()), reply)));
+    }
+
+    private Optional<RecoveryPiece> parsed(int index) {
+        try {
+            return Optional.of(RecoveryPiece.parseFrom(pieces.read(index)));
+        } catch (IOException e) {
+            noteLoss(e);
+            return Optional.empty();
+        }
+    }
+
+    private static void noteLoss(IOException e) {
+        LOG.warn("some stored replies are lost, and the sites will be asked again: {}", e.getMessage());
     }
 }

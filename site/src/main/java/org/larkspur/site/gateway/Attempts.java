@@ -48,8 +48,6 @@ import org.slf4j.LoggerFactory;
 final class Attempts {
     /** Kept values are only a cache, and memory is scarce. */
     static final Duration VALUES_LAPSE = Duration.ofSeconds(30);
-    /** A version cannot be had back, so its pin outlasts any outage that a job survives. */
-    static final Duration PIN_LAPSES = Duration.ofMinutes(3);
 
     private static final Logger LOG = LoggerFactory.getLogger(Attempts.class);
     private static final int MAX_ATTEMPTS = 8192;
@@ -309,18 +307,19 @@ final class Attempts {
 
     /**
      * @param versions what the running attempts have pinned here, as far as the leader knows
+     * @param held further versions that jobs will need again
      * @param areAll no other attempt will come back, so none need keep a version: neither one that this site forgot as
      *     it restarted, nor one whose close was lost with a link or a leader
      */
-    synchronized void renew(long term, List<AttemptId> running, Map<AttemptId, DataVersion> versions, boolean areAll) {
+    synchronized void renew(long term, List<AttemptId> running, Map<AttemptId, DataVersion> versions, Set<DataVersion> held, boolean areAll) {
         if (leads(term)) {
             if (areAll) {
                 Map<AttemptId, DataVersion> unleased = new HashMap<>(versions);
                 unleased.keySet().removeAll(leases.keySet());
-                claims.renew(running, unleased);
+                claims.renew(running, unleased, held);
                 claimedAt = clock.nanos();
             }
-            if (areAll && leases.keySet().containsAll(running)) {
+            if (areAll && running.stream().allMatch(attempt -> leases.containsKey(attempt) || versions.containsKey(attempt))) {
                 store.endGrace();
             }
             running.stream().map(leases::get).filter(Objects::nonNull).forEach(lease -> lease.renew(clock.nanos()));
@@ -349,7 +348,7 @@ final class Attempts {
     synchronized void expire() {
         List<AttemptId> over = new ArrayList<>();
         leases.forEach((attempt, lease) -> {
-            if (clock.hasPassed(PIN_LAPSES, lease.renewedAt())) {
+            if (clock.hasPassed(Gateway.PINS_LAPSE, lease.renewedAt())) {
                 over.add(attempt);
             } else if (clock.hasPassed(VALUES_LAPSE, lease.renewedAt()) && lease.lapse()) {
                 LOG.info(
@@ -360,7 +359,7 @@ final class Attempts {
             }
         });
         over.forEach(this::end);
-        if (clock.hasPassed(PIN_LAPSES, claimedAt)) {
+        if (clock.hasPassed(Gateway.PINS_LAPSE, claimedAt)) {
             claims.dropAll();
         }
         admission.tick(clock.nanos());

@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps a session open to every coordinator. The site always dials, since a bank opens no inbound port. */
 public final class Gateway implements AutoCloseable {
+    /** A version cannot be had back. So while no leader is heard, its pins outlast a job's longest wait, and the day in which it can then be resumed. */
+    public static final Duration PINS_LAPSE = Duration.ofDays(2);
+
     public static final String NO_COORDINATOR = "not connected to any coordinator";
 
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);

@@ -182,7 +182,9 @@ final class Session {
                 versions.put(running.get(i), new DataVersion(beat.getVersions(i)));
             }
         }
-        attempts.renew(beat.getTerm(), running, versions, beat.getNamesAll());
+        Set<DataVersion> held =
+                beat.getHeldVersionsList().stream().map(DataVersion::new).collect(Collectors.toSet());
+        attempts.renew(beat.getTerm(), running, versions, held, beat.getNamesAll());
         witness(beat.getTerm(), beat.getLedger());
         storeHolders(beat.getTerm(), beat.getHolders());
         if (beat.getRecordedPublication() > 0) {
@@ -271,7 +273,7 @@ final class Session {
             refusals.granted(new Attempts.Refused<>(Refusal.FEW_LENDERS), purpose);
             return;
         }
-        if (repeats.isPresent() && resumed.filter(site::isRetired).isPresent() && !wasServed.test(own)) {
+        if (repeats.isPresent() && !open.getCarriesOn() && resumed.filter(site::isRetired).isPresent() && !wasServed.test(own)) {
             refusals.granted(new Attempts.Refused<>(Refusal.VERSION_GONE), purpose);
             return;
         }
