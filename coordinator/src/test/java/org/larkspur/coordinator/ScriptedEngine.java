@@ -1,6 +1,5 @@
 package org.larkspur.coordinator;
 
-import org.larkspur.coordinator.federation.Absence;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +32,7 @@ import org.larkspur.coordinator.driver.DatasetNotPinned;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.driver.RunOptions;
+import org.larkspur.coordinator.federation.Absence;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;

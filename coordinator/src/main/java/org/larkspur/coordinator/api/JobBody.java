@@ -45,7 +45,8 @@ record JobBody(JobRequest request, String requestId) {
         SiteChoice choice = Sites.chosen(sites(body, "sites"), sites(body, "without"));
         return new JobBody(
                 new JobRequest(
-                        new Submission(analyst, script, args, choice, null), new RunOptions(tolerance(body), force, waitForSites(body))),
+                        new Submission(analyst, script, args, choice, null),
+                        new RunOptions(tolerance(body), force, waitForSites(body))),
                 requestId(body));
     }
 

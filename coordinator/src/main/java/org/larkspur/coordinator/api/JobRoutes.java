@@ -152,7 +152,12 @@ final class JobRoutes {
     private void reply(Context http, JobStatus status) throws IOException {
         Optional<JobId> resumedAs = new ResumeRoute(jobs).successorOf(status);
         ApiJson.reply(
-                http, JobView.of(status, jobs.documents().request(status.job().id()), resumedAs.isEmpty() && jobs.isResumable(status), resumedAs));
+                http,
+                JobView.of(
+                        status,
+                        jobs.documents().request(status.job().id()),
+                        resumedAs.isEmpty() && jobs.isResumable(status),
+                        resumedAs));
     }
 
     static JobStatus found(Optional<JobStatus> status) {
@@ -167,7 +172,8 @@ final class JobRoutes {
     static Optional<Long> waitForSites(Context http) {
         return Optional.ofNullable(http.queryParam("wait_for_sites"))
                 .map(_ -> number(http, "wait_for_sites", 0, Integer.MAX_VALUE))
-                .map(seconds -> JobBody.waitForSites(ApiJson.MAPPER.createObjectNode().put("wait_for_sites", seconds)));
+                .map(seconds ->
+                        JobBody.waitForSites(ApiJson.MAPPER.createObjectNode().put("wait_for_sites", seconds)));
     }
 
     static JobId id(Context http) {

@@ -1,14 +1,14 @@
 package org.larkspur.coordinator.api;
 
-import java.util.Optional;
-import org.larkspur.algebra.id.JobId;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.jobs.AttemptReport;
 import org.larkspur.coordinator.jobs.JobError;

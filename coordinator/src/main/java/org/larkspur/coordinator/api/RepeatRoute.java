@@ -42,7 +42,9 @@ record RepeatRoute(Jobs jobs, Sites sites) {
 
     static Submission onTheVersionsOf(JobStatus ended, Submission asked) {
         Repeat repeat = new Repeat(
-                ended.job().id().name(), ended.report().versions(), ended.report().datasets());
+                ended.job().id().name(),
+                ended.report().versions(),
+                ended.report().datasets());
         return asked.repeats() == null
                 ? new Submission(asked.analyst(), asked.script(), asked.args(), asked.choice(), repeat)
                 : asked;

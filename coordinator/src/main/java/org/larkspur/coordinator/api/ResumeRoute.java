@@ -34,7 +34,10 @@ record ResumeRoute(Jobs jobs) {
         JobId id = status.job().id();
         Optional<JobId> found =
                 failedForASite(status) ? jobs.requested(status.job().analyst(), requestIdFor(id)) : Optional.empty();
-        return found.isPresent() && id.equals(jobs.documents().request(found.get()).resumes()) ? found : Optional.empty();
+        return found.isPresent()
+                        && id.equals(jobs.documents().request(found.get()).resumes())
+                ? found
+                : Optional.empty();
     }
 
     private JobId carryOn(JobStatus failed, Optional<Long> wait) throws IOException, InterruptedException {

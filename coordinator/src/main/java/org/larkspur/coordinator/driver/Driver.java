@@ -1,6 +1,5 @@
 package org.larkspur.coordinator.driver;
 
-import org.larkspur.coordinator.federation.Absence;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +20,7 @@ import org.larkspur.algebra.catalog.LeavingOut;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.federation.Absence;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;

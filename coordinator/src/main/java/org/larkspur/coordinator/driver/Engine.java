@@ -1,7 +1,6 @@
 package org.larkspur.coordinator.driver;
 
 import java.util.List;
-import org.larkspur.coordinator.federation.Absence;
 import java.util.Map;
 import java.util.Set;
 import org.larkspur.algebra.SiteChoice;
@@ -9,6 +8,7 @@ import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.federation.Absence;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.planner.Explanation;

@@ -1,9 +1,9 @@
 package org.larkspur.coordinator.driver;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import org.larkspur.coordinator.federation.Absence;
-import java.util.Map;
 
 /**
  * How to run a script, as opposed to what it computes.

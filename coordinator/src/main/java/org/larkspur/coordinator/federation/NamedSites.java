@@ -1,9 +1,9 @@
 package org.larkspur.coordinator.federation;
 
 import java.time.Duration;
-import java.util.Optional;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.LarkspurException;

@@ -1,7 +1,5 @@
 package org.larkspur.coordinator.federation;
 
-import org.larkspur.algebra.catalog.Holding;
-import org.larkspur.algebra.catalog.RowAlignment;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +12,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.catalog.RowAlignment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;

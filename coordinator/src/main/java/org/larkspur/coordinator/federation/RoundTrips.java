@@ -1,7 +1,7 @@
 package org.larkspur.coordinator.federation;
 
-import java.time.Duration;
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -113,8 +112,7 @@ final class Checkpointer {
         }
     }
 
-    private static List<byte[]> takeIfDue(
-            Schedule attempt, boolean hasRoom, List<CompletableFuture<Void>> awaited) {
+    private static List<byte[]> takeIfDue(Schedule attempt, boolean hasRoom, List<CompletableFuture<Void>> awaited) {
         long now = System.nanoTime();
         CompletableFuture<Void> stored = attempt.awaited.getAndSet(null);
         if (now - attempt.since >= LARGE_REPLIES_AFTER.toNanos()) {

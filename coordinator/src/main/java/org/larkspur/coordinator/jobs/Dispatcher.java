@@ -1,13 +1,10 @@
 package org.larkspur.coordinator.jobs;
 
-import org.larkspur.algebra.id.DataVersion;
-import org.larkspur.coordinator.federation.Absence;
-import java.util.HashSet;
-import java.util.stream.Collectors;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,13 +17,16 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.driver.Engine;
+import org.larkspur.coordinator.federation.Absence;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.jobs.SlowSiteSurvey.State;
 import org.larkspur.coordinator.ledger.Job;
@@ -295,17 +295,19 @@ final class Dispatcher {
         if (absences.isEmpty()) {
             return;
         }
-        context.engine().sitesAwaited().forEach((id, sites) -> absences.stream()
-                .filter(absence -> sites.contains(absence.site()))
-                .map(Absence::silence)
-                .max(Comparator.naturalOrder())
-                .ifPresent(silence -> {
-                    context.checkpointer().hurry(id);
-                    // Later than that, it is started only to be set aside.
-                    if (silence.compareTo(LONG_SILENCE) > 0 && silence.compareTo(Absence.USUAL_PATIENCE) < 0) {
-                        suspendIfItWaitsLonger(id.job());
-                    }
-                }));
+        context.engine()
+                .sitesAwaited()
+                .forEach((id, sites) -> absences.stream()
+                        .filter(absence -> sites.contains(absence.site()))
+                        .map(Absence::silence)
+                        .max(Comparator.naturalOrder())
+                        .ifPresent(silence -> {
+                            context.checkpointer().hurry(id);
+                            // Later than that, it is started only to be set aside.
+                            if (silence.compareTo(LONG_SILENCE) > 0 && silence.compareTo(Absence.USUAL_PATIENCE) < 0) {
+                                suspendIfItWaitsLonger(id.job());
+                            }
+                        }));
     }
 
     private synchronized void suspendIfItWaitsLonger(JobId id) {
@@ -405,7 +407,9 @@ final class Dispatcher {
                 || context.memory().waiting() > 0
                 || (hasOutage && tracked.values().stream().anyMatch(job -> job.hasThread && job.attempt.waitsLonger()));
         return anyWaits
-                ? tracked.keySet().stream().filter(id -> !setAside.containsKey(id)).collect(Collectors.toSet())
+                ? tracked.keySet().stream()
+                        .filter(id -> !setAside.containsKey(id))
+                        .collect(Collectors.toSet())
                 : Set.of();
     }
 
@@ -445,8 +449,9 @@ final class Dispatcher {
             release(job);
             return;
         }
-        job.attempt.siteWait().ifPresentOrElse(
-                wait -> setAside(job, wait), () -> queue.putBack(job.job.analyst(), job.job.id()));
+        job.attempt
+                .siteWait()
+                .ifPresentOrElse(wait -> setAside(job, wait), () -> queue.putBack(job.job.analyst(), job.job.id()));
         startWhatFits();
     }
 

@@ -37,7 +37,8 @@ public record JobError(String code, String message, Integer line, String hint, R
     }
 
     JobError offeringToResume() {
-        return new JobError(code, message, line, hint + " Or resume the job within a day, to go on where it stopped.", refusal);
+        return new JobError(
+                code, message, line, hint + " Or resume the job within a day, to go on where it stopped.", refusal);
     }
 
     /** The hint of a refusal about keys says for itself whom to leave out. */

@@ -1,15 +1,13 @@
 package org.larkspur.coordinator.jobs;
 
-import java.util.Map;
-import java.util.Set;
-import org.larkspur.algebra.id.DataVersion;
-import org.larkspur.algebra.id.SiteId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
@@ -21,7 +19,9 @@ import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.library.Procedures;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.ledger.Job;
@@ -206,7 +206,8 @@ public final class Jobs implements Leadership, AutoCloseable {
         AttemptReport report = status.report();
         return report.error() != null
                 && report.error().lackedASite()
-                && (report.versions().isEmpty() || documents.hasReplies(status.job().id()));
+                && (report.versions().isEmpty()
+                        || documents.hasReplies(status.job().id()));
     }
 
     /** A job that has already ended stays as it is, but can no longer be resumed. */

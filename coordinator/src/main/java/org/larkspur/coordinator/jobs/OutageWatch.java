@@ -41,7 +41,8 @@ final class OutageWatch {
 
     private record Need(SiteChoice choice, Set<DatasetName> datasets, boolean mustStartToFail) {
         Need given(Known known) {
-            return new Need(known.pinned.isEmpty() ? choice : SiteChoice.only(known.pinned), known.datasets, mustStartToFail);
+            return new Need(
+                    known.pinned.isEmpty() ? choice : SiteChoice.only(known.pinned), known.datasets, mustStartToFail);
         }
     }
 

@@ -27,7 +27,8 @@ final class ResumableJobs {
             JobDocuments.fail(leaderTerm, id, report);
             return;
         }
-        AttemptReport offering = report.failed(report.error().offeringToResume()).timed(report.seconds());
+        AttemptReport offering =
+                report.failed(report.error().offeringToResume()).timed(report.seconds());
         leaderTerm.commit(
                 new Command.FailResumably(id, System.currentTimeMillis()),
                 Map.of(Document.REPORT, JobDocuments.encode(offering, "error")));

@@ -68,7 +68,8 @@ final class SiteWait {
     /** In words for the analyst. */
     String reason() {
         return "%s; the job waits for up to %d s"
-                .formatted(absence.map(Absence::toString).orElse("its sites: " + failure.message()), patience.toSeconds());
+                .formatted(
+                        absence.map(Absence::toString).orElse("its sites: " + failure.message()), patience.toSeconds());
     }
 
     JobError failure() {

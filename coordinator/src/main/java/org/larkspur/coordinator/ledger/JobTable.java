@@ -106,7 +106,8 @@ public final class JobTable implements Closeable {
                         entry,
                         row -> row.without(Document.OUTPUTS).as(row.job().ended(Job.Outcome.FAILED, time), clock));
             case Command.CarryOn carryOn -> carryOn(carryOn, entry);
-            case Command.DropReplies(JobId id) -> dropReplies(rows.find(id).stream().toList());
+            case Command.DropReplies(JobId id) ->
+                dropReplies(rows.find(id).stream().toList());
             case Command.FailAll(List<JobId> ids, long time) -> fail(ids, time, entry);
             case Command.Import imported -> takeIn(imported, entry);
             case Command.Put put -> put(put);

@@ -1,12 +1,8 @@
 package org.larkspur.coordinator.recovery;
 
-import java.util.Collections;
-import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.algebra.rows.RowOp;
-import org.larkspur.planner.Question;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +17,17 @@ import org.larkspur.accuracy.ReplySource;
 import org.larkspur.accuracy.Round;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.Resumption;
+import org.larkspur.planner.Question;
 import org.larkspur.planner.cost.Conditions;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.protocol.Wire.RecoveryPiece;
@@ -254,7 +254,9 @@ public final class RecoveryLog implements AutoCloseable {
                     .toList());
             computesUnlessReplaying();
             Map<Lineage, Combined> replies = new HashMap<>();
-            stored.forEach((key, reply) -> (reply.getLarge() ? large.find(key).or(() -> earlier.large(key)) : Optional.of(reply))
+            stored.forEach((key, reply) -> (reply.getLarge()
+                            ? large.find(key).or(() -> earlier.large(key))
+                            : Optional.of(reply))
                     .flatMap(ReplyCodec::decode)
                     .ifPresent(combined -> replies.put(key, combined)));
             Round rest = round.without(
@@ -286,7 +288,8 @@ public final class RecoveryLog implements AutoCloseable {
         if (reply.hasCells() ? reply.getSerializedSize() <= room : isCommon(question.fragment())) {
             return reply;
         }
-        RecoveryPiece.StoredReply whole = reply.hasCells() ? reply : ReplyCodec.encodeWhole(question.lineage(), combined);
+        RecoveryPiece.StoredReply whole =
+                reply.hasCells() ? reply : ReplyCodec.encodeWhole(question.lineage(), combined);
         if (!whole.hasCells()) {
             return whole;
         }

@@ -52,7 +52,10 @@ final class ReplyCodec {
 
     /** What stands in the order of the replies for one that is among the {@link LargeReplies}. */
     static StoredReply placeOf(StoredReply large) {
-        return StoredReply.newBuilder().setQuestion(large.getQuestion()).setLarge(true).build();
+        return StoredReply.newBuilder()
+                .setQuestion(large.getQuestion())
+                .setLarge(true)
+                .build();
     }
 
     static Optional<Combined> decode(StoredReply reply) {

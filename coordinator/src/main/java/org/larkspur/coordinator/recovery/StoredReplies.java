@@ -1,12 +1,12 @@
 package org.larkspur.coordinator.recovery;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.Optional;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.protocol.Wire.RecoveryPiece;
 import org.larkspur.protocol.codec.Identifiers;
@@ -67,7 +67,8 @@ final class StoredReplies {
         ByteString bytes = ByteString.EMPTY;
         try {
             for (int index : slices.getOrDefault(question, List.of())) {
-                bytes = bytes.concat(RecoveryPiece.parseFrom(pieces.read(index)).getSlice().getBytes());
+                bytes = bytes.concat(
+                        RecoveryPiece.parseFrom(pieces.read(index)).getSlice().getBytes());
             }
             return bytes.isEmpty() ? Optional.empty() : Optional.of(RecoveryPiece.StoredReply.parseFrom(bytes));
         } catch (IOException e) {
@@ -83,12 +84,15 @@ final class StoredReplies {
         RecoveryPiece.Slice first = RecoveryPiece.Slice.getDefaultInstance();
         for (int index = 0; index < count; index++) {
             Optional<RecoveryPiece> found = parsed(index);
-            RecoveryPiece.Slice slice = found.orElse(RecoveryPiece.getDefaultInstance()).getSlice();
+            RecoveryPiece.Slice slice =
+                    found.orElse(RecoveryPiece.getDefaultInstance()).getSlice();
             if (found.isEmpty() || (slice.hasQuestion() && slice.getIndex() == 0)) {
                 run = new ArrayList<>();
                 first = slice;
             }
-            if (slice.hasQuestion() && slice.getQuestion().equals(first.getQuestion()) && slice.getIndex() == run.size()) {
+            if (slice.hasQuestion()
+                    && slice.getQuestion().equals(first.getQuestion())
+                    && slice.getIndex() == run.size()) {
                 run.add(index);
                 if (run.size() == slice.getCount()) {
                     whole.put(Identifiers.decode(slice.getQuestion()), run);
@@ -99,8 +103,9 @@ final class StoredReplies {
     }
 
     private void read(int index) {
-        parsed(index).ifPresent(found -> found.getRepliesList()
-                .forEach(reply -> piece.putIfAbsent(Identifiers.decode(reply.getQuestion()), reply)));
+        parsed(index)
+                .ifPresent(found -> found.getRepliesList()
+                        .forEach(reply -> piece.putIfAbsent(Identifiers.decode(reply.getQuestion()), reply)));
     }
 
     private Optional<RecoveryPiece> parsed(int index) {

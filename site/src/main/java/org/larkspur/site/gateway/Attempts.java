@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
@@ -43,16 +44,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The attempts that this site serves. What an attempt holds is freed when it is closed, or when the site stops hearing
- * of it. A change of leader cancels its step, but leaves its version and its kept values for the new leader.
+ * of it. A change of leader leaves its version, its kept values and its pass for the new leader.
  */
 final class Attempts {
     /** Kept values are only a cache, and memory is scarce. */
     static final Duration VALUES_LAPSE = Duration.ofSeconds(30);
 
+    /** An attempt that keeps no values holds only its last pass, which may have taken hours. */
+    private static final Duration PASSES_LAPSE = Duration.ofSeconds(126);
+
     private static final Logger LOG = LoggerFactory.getLogger(Attempts.class);
     private static final int MAX_ATTEMPTS = 8192;
 
-    private static final long MAX_REMEMBERED_CELLS = 8192;
     private static final long MAX_REPLY_CELLS = 4L << 20;
 
     sealed interface Outcome<T> {}
@@ -185,9 +188,7 @@ final class Attempts {
         if (lease == null && resumed.isEmpty()) {
             served.note(snapshot.version(), analyst, script, job);
         }
-        Lease opened = lease == null
-                ? new Lease(analyst, script, pin.get(), memory.lastVerdicts)
-                : lease.handOver(pin.get(), script);
+        Lease opened = lease == null ? new Lease(analyst, script, pin.get()) : lease.handOver(pin.get(), script);
         Optional.ofNullable(lastStepsOfEnded.remove(attempt)).ifPresent(step -> opened.noteStep(step, List.of()));
         opened.serveUnder(policy.approvals());
         leases.put(attempt, opened);
@@ -250,7 +251,7 @@ final class Attempts {
         Lease lease = leases.computeIfAbsent(
                 attempt,
                 _ -> pinFor(purpose.version(), () -> served.hasAny(purpose.version(), purpose.analyst(), script))
-                        .map(pin -> new Lease(purpose.analyst(), script, pin, memory.lastVerdicts))
+                        .map(pin -> new Lease(purpose.analyst(), script, pin))
                         .orElse(null));
         if (lease == null || !lease.snapshot().version().equals(purpose.version())) {
             return new Refused<>(Refusal.VERSION_GONE);
@@ -278,7 +279,7 @@ final class Attempts {
                         ofExchange.isPresent());
     }
 
-    /** From the lease's last verdicts if the step is asked again, and otherwise once there is room for it. */
+    /** From an earlier pass if the same is asked again, and otherwise once there is room for it. */
     private Outcome<Running> serve(
             Lease lease, Purpose purpose, DecodedWork request, Permit permit, boolean isOfExchange) {
         AttemptId attempt = purpose.stamp().attempt();
@@ -290,19 +291,40 @@ final class Attempts {
         lease.renew(clock.nanos());
         if (lease.noteThreshold(permit.threshold())) {
             // The filters within a kept value were judged only as it was made.
+            lease.evaluations().forget();
             discard(attempt);
         }
-        Lease.Question question = new Lease.Question(
-                purpose.stamp().step(), permit.threshold(), permit.approvals(), request.lineages(), isOfExchange);
-        Optional<CompletableFuture<List<Verdict>>> known = lease.verdictsOn(question);
+        Evaluation.Question question = new Evaluation.Question(
+                permit.threshold(),
+                permit.approvals(),
+                request.lineages(),
+                request.work().checks().stream().map(RangeCheck::lineage).toList(),
+                isOfExchange);
+        long step = purpose.stamp().step();
+        Optional<CompletableFuture<List<Verdict>>> known = lease.evaluations()
+                .verdictsOn(
+                        question,
+                        step,
+                        request.keeps(),
+                        () -> evaluator.keptBy(attempt).inventory().values());
         if (known.isPresent()) {
             return new Granted<>(lease, new Running(permit, known.get()));
         }
+        if (lease.evaluations().dropInheritedUseOfValues()) {
+            evaluator.supersedeSteps(attempt);
+        }
         Admission.Need need = request.needOn(
                 lease.snapshot(), permit.threshold() * lease.snapshot().rowsPerPerson(request.datasets()));
-        return !suspects.mustWait(attempt.job()) && admission.tryEnter(attempt, need, clock.nanos())
-                ? new Granted<>(lease, new Running(permit, evaluate(attempt, lease, question, request, need)))
-                : new Busy<>();
+        if (suspects.mustWait(attempt.job()) || !admission.tryEnter(attempt, need, clock.nanos())) {
+            return new Busy<>();
+        }
+        CompletableFuture<List<Verdict>> verdicts = evaluate(attempt, lease, question, request, need);
+        if (!request.isOfSharedTables()) {
+            lease.evaluations()
+                    .add(Evaluation.of(
+                            question, step, request, verdicts, memory.lastVerdicts, evaluator.keptBy(attempt)));
+        }
+        return new Granted<>(lease, new Running(permit, verdicts));
     }
 
     /**
@@ -311,7 +333,12 @@ final class Attempts {
      * @param areAll no other attempt will come back, so none need keep a version: neither one that this site forgot as
      *     it restarted, nor one whose close was lost with a link or a leader
      */
-    synchronized void renew(long term, List<AttemptId> running, Map<AttemptId, DataVersion> versions, Set<DataVersion> held, boolean areAll) {
+    synchronized void renew(
+            long term,
+            List<AttemptId> running,
+            Map<AttemptId, DataVersion> versions,
+            Set<DataVersion> held,
+            boolean areAll) {
         if (leads(term)) {
             if (areAll) {
                 Map<AttemptId, DataVersion> unleased = new HashMap<>(versions);
@@ -319,7 +346,9 @@ final class Attempts {
                 claims.renew(running, unleased, held);
                 claimedAt = clock.nanos();
             }
-            if (areAll && running.stream().allMatch(attempt -> leases.containsKey(attempt) || versions.containsKey(attempt))) {
+            if (areAll
+                    && running.stream()
+                            .allMatch(attempt -> leases.containsKey(attempt) || versions.containsKey(attempt))) {
                 store.endGrace();
             }
             running.stream().map(leases::get).filter(Objects::nonNull).forEach(lease -> lease.renew(clock.nanos()));
@@ -348,13 +377,14 @@ final class Attempts {
     synchronized void expire() {
         List<AttemptId> over = new ArrayList<>();
         leases.forEach((attempt, lease) -> {
+            Duration lapse = lease.evaluations().usedValues() ? VALUES_LAPSE : PASSES_LAPSE;
             if (clock.hasPassed(Gateway.PINS_LAPSE, lease.renewedAt())) {
                 over.add(attempt);
-            } else if (clock.hasPassed(VALUES_LAPSE, lease.renewedAt()) && lease.lapse()) {
+            } else if (clock.hasPassed(lapse, lease.renewedAt()) && lease.lapse()) {
                 LOG.info(
                         "job {}: not heard of for {} s, so its kept values are freed",
                         attempt.job(),
-                        VALUES_LAPSE.toSeconds());
+                        lapse.toSeconds());
                 discard(attempt);
             }
         });
@@ -368,10 +398,9 @@ final class Attempts {
     private boolean leads(long term) {
         if (fence.raise(term)) {
             LOG.info("Following the leader of term {}, for which {} attempts stay pinned", term, leases.size());
+            // Values and passes are named by their lineage, so those that the new leader finds cannot be stale.
             leases.replaceAll((_, lease) ->
                     lease.handOver(store.pin(lease.snapshot().version()).orElseThrow(), lease.script()));
-            // Values are named by their lineage, so those that the new leader recalls cannot be stale.
-            leases.keySet().forEach(evaluator::supersedeSteps);
         }
         return term > 0 && term == fence.term();
     }
@@ -397,7 +426,7 @@ final class Attempts {
 
     /** The step has a pin of its own, because the lease may end while the scan is still reading. */
     private CompletableFuture<List<Verdict>> evaluate(
-            AttemptId attempt, Lease lease, Lease.Question question, DecodedWork request, Admission.Need need) {
+            AttemptId attempt, Lease lease, Evaluation.Question question, DecodedWork request, Admission.Need need) {
         Pin reading = store.pin(lease.snapshot().version()).orElseThrow();
         suspects.begin(attempt.job());
         CompletableFuture<List<Verdict>> verdicts;
@@ -424,8 +453,9 @@ final class Attempts {
                     screening.probes().size(),
                     question.isOfExchange());
             KeptValues kept = evaluator.keptBy(attempt);
+            KeptValues.Drafts asked = kept.noDrafts();
             verdicts = screening.completed(
-                    partRule.answer(step, admitted -> scan(step, admitted, request.planBytes(), lease, kept)),
+                    partRule.answer(step, admitted -> scan(step, admitted, request.planBytes(), kept, asked)),
                     () -> lease.script().passed(screen));
             lease.script().chargeRecipesTo(kept);
         } catch (RuntimeException | Error e) {
@@ -439,16 +469,13 @@ final class Attempts {
                 suspects.acquit(attempt.job());
             }
         });
-        if (request.resultCells() <= MAX_REMEMBERED_CELLS) {
-            lease.remember(question, verdicts, request.resultCells() * Double.BYTES);
-        }
         return verdicts;
     }
 
-    /** The attempt may have ended, lost its values or got another leader while the policy was checking the step. */
+    /** The attempt may have ended, lost its values or superseded the step while the policy was checking the step. */
     private synchronized CompletableFuture<List<Verdict>> scan(
-            PartRule.Step step, Work admitted, long planBytes, Lease lease, KeptValues kept) {
-        if (kept.closed() || !lease.equals(leases.get(step.attempt()))) {
+            PartRule.Step step, Work admitted, long planBytes, KeptValues kept, KeptValues.Drafts asked) {
+        if (kept.closed() || asked.superseded()) {
             throw new CancellationException();
         }
         return evaluator.evaluate(

@@ -29,6 +29,7 @@ import org.larkspur.site.store.Table;
  * @param planBytes the part of that which is for its plans
  * @param tables the part that is for large tables of moments which other steps may hold too, by their fragments
  * @param keptColumns of all the values that it keeps
+ * @param keeps those of them that later steps may recall
  * @param recalls whether it goes on from kept values
  */
 record DecodedWork(
@@ -40,6 +41,7 @@ record DecodedWork(
         long planBytes,
         Map<Lineage, Long> tables,
         long keptColumns,
+        Set<Lineage> keeps,
         boolean recalls) {
     private static final int BYTES_OF_A_STEP = 32 << 10;
 
@@ -85,13 +87,29 @@ record DecodedWork(
                 + tables.values().stream().mapToLong(own -> own).sum()
                 + work.checks().stream().mapToLong(DecodedWork::bytesOf).sum();
         long keptColumns = 0;
+        Set<Lineage> keeps = new HashSet<>();
         boolean recalls = false;
         for (RowExpr node : nodes) {
-            keptColumns += node.op() instanceof RowOp.Keep ? node.cols() : 0;
+            if (node.op() instanceof RowOp.Keep) {
+                keptColumns += node.cols();
+                keeps.add(node.lineage());
+            }
             recalls |= node.op() instanceof RowOp.Recall;
         }
+        keeps.retainAll(work.retained());
         long plans = bytes > WorkMemory.LARGEST_STEP ? 0 : PlanMemory.roomFor(work, WorkMemory.LARGEST_STEP - bytes);
-        return new DecodedWork(work, lineages, datasets, cells, bytes + plans, plans, tables, keptColumns, recalls);
+        return new DecodedWork(
+                work, lineages, datasets, cells, bytes + plans, plans, tables, keptColumns, keeps, recalls);
+    }
+
+    boolean usesValues() {
+        return keptColumns > 0 || recalls || !work.retained().isEmpty();
+    }
+
+    /** Whether it asks only for large tables, which the site caches for all jobs. */
+    boolean isOfSharedTables() {
+        return resultCells > Evaluation.MOST_CELLS_ON_THE_HEAP
+                && tables.keySet().containsAll(lineages);
     }
 
     /** The same work, charged also for what the site asks itself beside it. */
@@ -109,6 +127,7 @@ record DecodedWork(
                 planBytes + own.planBytes,
                 tables,
                 keptColumns,
+                keeps,
                 recalls);
     }
 

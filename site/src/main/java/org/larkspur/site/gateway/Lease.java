@@ -4,14 +4,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.gate.Verdict;
 import org.larkspur.site.boundary.ScriptPolicy;
-import org.larkspur.site.memory.Quota;
 import org.larkspur.site.policy.Approvals;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.store.Pin;
@@ -19,16 +15,10 @@ import org.larkspur.site.store.Snapshot;
 
 /** One attempt's claim on this site: a pinned version, and whatever the scan keeps for it. */
 final class Lease {
-    /** What determines a step's verdicts, given the lease's version. */
-    record Question(long step, int threshold, Approvals approvals, List<Lineage> fragments, boolean isOfExchange) {}
-
-    private record Evaluation(Question question, CompletableFuture<List<Verdict>> verdicts, long bytes) {}
-
     private final AnalystId analyst;
     private final JobScript script;
     private final Pin pin;
-    private final Quota memory;
-    private Optional<Evaluation> last = Optional.empty();
+    private final Evaluations evaluations;
     private final Set<DatasetName> read = new HashSet<>();
     private long renewedAt;
     private long nextStep;
@@ -38,27 +28,32 @@ final class Lease {
 
     private volatile boolean ended;
 
-    Lease(AnalystId analyst, JobScript script, Pin pin, Quota memory) {
+    Lease(AnalystId analyst, JobScript script, Pin pin) {
+        this(analyst, script, pin, new Evaluations());
+    }
+
+    private Lease(AnalystId analyst, JobScript script, Pin pin, Evaluations evaluations) {
         this.script = script;
         this.analyst = analyst;
         this.pin = pin;
-        this.memory = memory;
+        this.evaluations = evaluations;
     }
 
     /**
-     * Ends this lease, so that no reply under way is sent, and returns one that knows the same of the attempt.
+     * Ends this lease, so that no reply under way is sent, and returns one that knows the same of the attempt. Its passes go on.
      *
      * @param samePin on this lease's version
      */
     Lease handOver(Pin samePin, JobScript knownScript) {
-        Lease next = new Lease(analyst, knownScript, samePin, memory);
+        Lease next = new Lease(analyst, script.isWhole() ? script : knownScript, samePin, evaluations);
         next.read.addAll(read);
         next.renewedAt = renewedAt;
         next.nextStep = nextStep;
         next.policy = policy;
         next.lastThreshold = lastThreshold;
-
-        end();
+        evaluations.leaderChanged();
+        ended = true;
+        pin.close();
         return next;
     }
 
@@ -128,39 +123,21 @@ final class Lease {
         lapsed = false;
     }
 
-    /**
-     * When another site restarts, this one is asked the same step again. By then it may have freed the values that the
-     * step recalls, so without these verdicts every site would have to replay its recipes.
-     */
-    Optional<CompletableFuture<List<Verdict>>> verdictsOn(Question question) {
-        return last.filter(evaluation -> evaluation.question().equals(question))
-                .map(Evaluation::verdicts)
-                .filter(verdicts -> !verdicts.isCompletedExceptionally());
-    }
-
-    void remember(Question question, CompletableFuture<List<Verdict>> verdicts, long bytes) {
-        forget();
-        if (memory.tryTake(bytes)) {
-            last = Optional.of(new Evaluation(question, verdicts, bytes));
-        }
+    Evaluations evaluations() {
+        return evaluations;
     }
 
     /** @return false if it had lapsed already */
     boolean lapse() {
         boolean was = lapsed;
         lapsed = true;
-        forget();
+        evaluations.forget();
         return !was;
     }
 
     void end() {
         ended = true;
         pin.close();
-        forget();
-    }
-
-    private void forget() {
-        last.ifPresent(evaluation -> memory.giveBack(evaluation.bytes()));
-        last = Optional.empty();
+        evaluations.forget();
     }
 }

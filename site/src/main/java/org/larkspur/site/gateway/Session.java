@@ -273,7 +273,10 @@ final class Session {
             refusals.granted(new Attempts.Refused<>(Refusal.FEW_LENDERS), purpose);
             return;
         }
-        if (repeats.isPresent() && !open.getCarriesOn() && resumed.filter(site::isRetired).isPresent() && !wasServed.test(own)) {
+        if (repeats.isPresent()
+                && !open.getCarriesOn()
+                && resumed.filter(site::isRetired).isPresent()
+                && !wasServed.test(own)) {
             refusals.granted(new Attempts.Refused<>(Refusal.VERSION_GONE), purpose);
             return;
         }

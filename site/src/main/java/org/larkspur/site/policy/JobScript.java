@@ -53,6 +53,11 @@ public final class JobScript {
         keptRecipes.chargeTo(values);
     }
 
+    /** Whether its hash and arguments are known, and not only their lineage. */
+    public boolean isWhole() {
+        return call.isPresent();
+    }
+
     public boolean mayBe(JobScript other) {
         return subject.isEmpty() || subject.equals(other.subject);
     }
