@@ -5,7 +5,7 @@ from contextlib import suppress
 from functools import partial, wraps
 from typing import TYPE_CHECKING, Any, ParamSpec, TypeVar
 
-from . import _able, errors
+from . import _able, _transcript, errors
 from ._selection import Selection
 from .catalog import Dataset
 from .job import Result
@@ -29,12 +29,13 @@ def restarting(call: Callable[P, T]) -> Callable[P, T]:
         for _ in range(TRIES - 1):
             with suppress(errors.VersionUnavailable):
                 return call(*args, **options)
+            _transcript.current().forget()
         return call(*args, **options)
 
     @wraps(call)
     def restarted(*args: P.args, **options: P.kwargs) -> T:
         client, run = _client_of(args[0] if args else options.get("model")), partial(on_one_version, *args, **options)
-        return _able.among_able(client, run) if getattr(client, "_able", False) else run()
+        return _transcript.resumable(partial(_able.among_able, client, run) if getattr(client, "_able", False) else run)
 
     return restarted
 
@@ -53,7 +54,7 @@ class Snapshot:
 
     def __init__(self, client: "Client") -> None:
         self.client = _able.answering(client)
-        self.catalog = self.client.datasets()
+        self.catalog: dict[str, Dataset] = _transcript.current().catalog(self.client)
         self._versions = _versions(self.catalog, self.catalog)
 
     def select(self, dataset: str, where: str | None) -> Selection:
@@ -70,8 +71,8 @@ class Snapshot:
     ) -> Result:
         """`datasets` are those of the catalog that the script reads."""
         try:
-            result = self.client.run(script, args, tolerance=tolerance, force=force)
-        except (errors.Unavailable, errors.Unauthorized, errors.Cancelled):
+            result = _transcript.current().run(self.client, script, args, tolerance=tolerance, force=force)
+        except (errors.Unavailable, errors.Unauthorized, errors.Cancelled, errors.SiteUnreachable):
             raise
         except errors.LarkspurError:
             # A script for one version may fail on the next, and some callers take a refusal for an answer.

@@ -30,12 +30,14 @@ def connect(
     ca: str | os.PathLike[str] | None = None,
     token: str | None = None,
     patience: float = 60,
+    wait_for_sites: float | None = None,
 ) -> "Client":
     """Connects to the local cluster in `folder`, or to the coordinators at `api`.
 
     What is not given comes from LARKSPUR_API, LARKSPUR_CA, LARKSPUR_TOKEN and LARKSPUR_DIR, as for the command, and
     with none of them the cluster is the one in ./run. `patience` is how many seconds a call keeps trying while no
-    coordinator answers. With no token it uses the sign-in that `login` has saved.
+    coordinator answers. With no token it uses the sign-in that `login` has saved. `wait_for_sites` is how many seconds
+    each job outlasts a site's absence, by default 120.
     """
     if folder is None:
         api = api or os.environ.get("LARKSPUR_API")
@@ -52,7 +54,7 @@ def connect(
     if not bearer:
         ways = "give a token, or set LARKSPUR_TOKEN, or call larkspur.login()"
         raise ValueError(f"there is no token for {analyst}" if analyst else ways)
-    return Client(Coordinators(urls, trusting(ca), bearer, patience))
+    return Client(Coordinators(urls, trusting(ca), bearer, patience), wait_for_sites=wait_for_sites)
 
 
 class Client:
@@ -79,10 +81,12 @@ class Client:
         choices: Sequence[Choice] = (),
         addresses: Sequence[str] = (),
         able: bool = False,
+        wait_for_sites: float | None = None,
     ) -> None:
         """`choices` are those that led to its sites. Without `coordinators`, it connects when it is first used."""
         self._choices = tuple(choices)
         self._able = able
+        self._wait = wait_for_sites
         self._addresses = tuple(coordinators.addresses if coordinators else addresses)
         if coordinators:
             self._coordinators = coordinators
@@ -107,22 +111,30 @@ class Client:
 
     def only(self, *sites: str) -> "Client":
         """A client whose every call covers just these sites' rows, and needs no other site."""
-        return Client(SomeSites(self._coordinators, sites, keep=True), [*self._choices, Choice(sites, True)], able=self._able)
+        return self._among(Choice(sites, True))
 
     def without(self, *sites: str) -> "Client":
         """A client whose every call leaves out these sites' rows, and does not need them."""
-        return Client(SomeSites(self._coordinators, sites, keep=False), [*self._choices, Choice(sites, False)], able=self._able)
+        return self._among(Choice(sites, False))
+
+    def _among(self, choice: Choice) -> "Client":
+        sites = SomeSites(self._coordinators, choice.names, keep=choice.keep)
+        return Client(sites, [*self._choices, choice], able=self._able, wait_for_sites=self._wait)
+
+    def wait_for_sites(self, seconds: float) -> "Client":
+        """A client whose every job outlasts a site's absence for so long, which is at most a day."""
+        return Client(self._coordinators, self._choices, able=self._able, wait_for_sites=seconds)
 
     def where_able(self) -> "Client":
         """A client whose every call leaves out the lenders that cannot answer it, and names them in a warning.
 
         All of one call's jobs cover the same lenders. A model has the others' names in `left_out_`.
         """
-        return Client(self._coordinators, self._choices, able=True)
+        return Client(self._coordinators, self._choices, able=True, wait_for_sites=self._wait)
 
     def _strict(self, *without: str) -> "Client":
         """One that leaves out no further lender."""
-        strict = Client(self._coordinators, self._choices)
+        strict = Client(self._coordinators, self._choices, wait_for_sites=self._wait)
         return strict.without(*without) if without else strict
 
     def run(
@@ -134,8 +146,12 @@ class Client:
         force: Mapping[str, str] | None = None,
         progress: Progress = None,
         request_id: str | None = None,
+        wait_for_sites: float | None = None,
     ) -> Result:
         """Submits a script and waits for its result. An interrupt cancels the job."""
+        if wait_for_sites is not None:
+            waiting = self.wait_for_sites(wait_for_sites)
+            return waiting.run(script, args, tolerance=tolerance, force=force, progress=progress, request_id=request_id)
         request_id = request_id or str(uuid.uuid4())
         if self._able:
 
@@ -162,6 +178,7 @@ class Client:
         tolerance: float | None = None,
         force: Mapping[str, str] | None = None,
         request_id: str | None = None,
+        wait_for_sites: float | None = None,
     ) -> Job:
         """Returns once the job is durable.
 
@@ -172,6 +189,8 @@ class Client:
             raise ValueError("only a job's end shows who cannot answer it, so a client from where_able() needs run, not submit")
         request_id = request_id or str(uuid.uuid4())
         body = _body(script, args, force) | {"tolerance": tolerance, "request_id": request_id}
+        if (wait := self._wait if wait_for_sites is None else wait_for_sites) is not None:
+            body["wait_for_sites"] = float(wait)
         try:
             return self.job(self._coordinators.call("POST", "/v1/jobs", body)["id"])
         except errors.Unavailable as error:
@@ -200,7 +219,7 @@ class Client:
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A pickle must not carry its analyst's token."""
-        return Client, (None, self._choices, self._addresses, self._able)
+        return Client, (None, self._choices, self._addresses, self._able, self._wait)
 
     def __copy__(self) -> "Client":
         return self

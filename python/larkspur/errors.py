@@ -1,5 +1,6 @@
 """One exception class for each error code. docs/errors.md gives the remedies."""
 
+from collections.abc import Callable
 from typing import Any, ClassVar
 
 
@@ -95,9 +96,19 @@ class NumericallyUnstable(LarkspurError):
 
 
 class SiteUnreachable(LarkspurError):
-    """A site that the job needs has been silent for two minutes."""
+    """A site that the job needs has been silent for two minutes, or for its `wait_for_sites`."""
 
     code = "SITE_UNREACHABLE"
+
+    # In a slot, which a pickle leaves out: it holds a client.
+    __slots__ = ("_resume",)
+    _resume: Callable[[float | None], Any]
+
+    def resume(self, wait_for_sites: float | None = None) -> Any:
+        """Carries on the call that raised this, on the same versions of the data, and returns what that would have."""
+        if not hasattr(self, "_resume"):
+            raise NotResumable("no call can go on from this error", "Use job(error.job_id).resume(), or call it again.")
+        return self._resume(wait_for_sites)
 
 
 class VersionUnavailable(LarkspurError):
@@ -140,6 +151,12 @@ class NotReady(LarkspurError):
     """The job has not ended."""
 
     code = "NOT_READY"
+
+
+class NotResumable(LarkspurError):
+    """The job did not fail for want of a site, or its replies are no longer kept."""
+
+    code = "NOT_RESUMABLE"
 
 
 class RequestIdReused(LarkspurError):

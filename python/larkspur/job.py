@@ -73,13 +73,18 @@ class Job:
         return Plan.from_reply(self._coordinators.call("GET", f"{self._path}/plan"))
 
     def cancel(self) -> None:
-        """A job that has already ended stays as it is."""
+        """A job that has already ended stays as it is, but can no longer be resumed."""
         self._coordinators.call("DELETE", self._path)
 
     def repeat(self) -> "Job":
         """A new job with the same script, arguments and versions of the data. This one must have ended."""
         reply = self._coordinators.call("POST", f"{self._path}/repeat?request_id={uuid.uuid4()}")
         return Job(self._coordinators, reply["id"])
+
+    def resume(self, wait_for_sites: float | None = None) -> "Job":
+        """A new job that goes on where this one stopped. This one must have failed with `SiteUnreachable` in the last day."""
+        query = "" if wait_for_sites is None else f"?wait_for_sites={wait_for_sites:f}"
+        return Job(self._coordinators, self._coordinators.call("POST", f"{self._path}/resume{query}")["id"])
 
     def result(self, timeout: float | None = None, progress: Progress = None) -> Result:
         """Waits for the job to end. If it failed, raises its error.
@@ -95,7 +100,10 @@ class Job:
         finally:
             line.clear()
         if job["state"] == "FAILED":
-            raise errors.from_reply(job["error"], job["script"], self.id)
+            error = errors.from_reply(job["error"], job["script"], self.id)
+            if isinstance(error, errors.SiteUnreachable):
+                error._resume = lambda wait: self.resume(wait).result(progress=progress)
+            raise error
         return Result(job, {name: self._output(name) for name in job["outputs"]})
 
     def _await_end(self, timeout: float | None, report: Callable[[Status], None] | None) -> dict[str, Any]:

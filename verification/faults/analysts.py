@@ -60,12 +60,20 @@ class Analysts:
         self._background: list[threading.Thread] = []
         self._closing, self._abandoned = threading.Event(), threading.Event()
 
-    def place(self, work: Work, twice=False) -> Order:
+    def place(self, work: Work, twice=False, wait_for_sites: int | None = None) -> Order:
         """With `twice`, two connections send the same request_id at once."""
         with self._lock:
-            order = Order(work, len(self._record.orders) % ANALYSTS + 1, uuid.uuid4().hex)
+            order = Order(work, len(self._record.orders) % ANALYSTS + 1, uuid.uuid4().hex, wait_for_sites=wait_for_sites)
             self._record.orders.append(order)
             self._followers += [_spawn(self._follow, order) for _ in range(1 + twice)]
+        return order
+
+    def resume(self, failed: Order) -> Order:
+        """Over two connections at once, which must get the same job."""
+        with self._lock:
+            order = Order(failed.work, failed.analyst, f"resume {failed.job_id}", resumes=failed)
+            self._record.orders.append(order)
+            self._followers += [_spawn(self._follow, order) for _ in range(2)]
         return order
 
     def keep_coming(self, works: Iterator[Work], per_second: float) -> None:
@@ -103,6 +111,9 @@ class Analysts:
     def in_flight(self) -> list[Order]:
         return [order for order in self._record.orders if order.job_id and not order.ending]
 
+    def failed_for_a_site(self) -> list[Order]:
+        return [order for order in self._record.orders if order.code == "SITE_UNREACHABLE"]
+
     def look(self, order: Order) -> dict:
         """The job as it stands, or nothing if it cannot be seen."""
         with self._connect(order) as api:
@@ -113,7 +124,7 @@ class Analysts:
             api.request("DELETE", f"/v1/jobs/{order.job_id}")
 
     def finish(self, patience: float) -> None:
-        """Waits for every job, then asks about each once more, and lists each analyst's jobs."""
+        """Waits for every job, then asks about each once more, and lists each analyst's jobs. No job is left resumable."""
         self._closing.set()
         deadline = time.monotonic() + patience
         for threads in (self._background, self._followers):
@@ -121,6 +132,7 @@ class Analysts:
                 thread.join(max(0, deadline - time.monotonic()))
         self.abandon()
         with ThreadPoolExecutor(8) as clients:
+            list(clients.map(self.cancel, self.failed_for_a_site()))
             list(clients.map(self._list, {order.analyst for order in self._record.orders}))
             list(clients.map(self._revisit, [order for order in self._record.orders if order.job_id]))
 
@@ -146,8 +158,10 @@ class Analysts:
             api.submit(ANOTHER_SCRIPT, {}, request_id=order.request_id)
 
     def _submit(self, api: Api, order: Order) -> bool:
-        work = order.work
-        return api.submit(*work.submission(), request_id=order.request_id, **forced_plan(work)).status == 202
+        if order.resumes:
+            return api.request("POST", f"/v1/jobs/{order.resumes.job_id}/resume").status == 202
+        options = forced_plan(order.work) | ({"wait_for_sites": order.wait_for_sites} if order.wait_for_sites else {})
+        return api.submit(*order.work.submission(), request_id=order.request_id, **options).status == 202
 
     def _read(self, api: Api, order: Order, query: str) -> bool:
         """Whether there is nothing more to wait for."""

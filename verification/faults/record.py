@@ -43,6 +43,8 @@ class Order:
     analyst: int
     request_id: str
     exchanges: list[Exchange] = field(default_factory=list)
+    wait_for_sites: int | None = None
+    resumes: "Order | None" = None
 
     def __str__(self) -> str:
         return f"job {self.job_id} ({type(self.work).__name__} on {', '.join(self.work.datasets)})"
@@ -225,6 +227,8 @@ class Record:
 
     def earliest_start(self, order: Order) -> float:
         """An order that made a second job, because the backup lacked its first, began again at the restore."""
+        if order.resumes:
+            return self.earliest_start(order.resumes)
         if any(each.request_id == order.request_id and each.job_id not in (None, order.job_id) for each in self.given_up):
             return max(fault.struck for fault in self.faults if fault.disk == "backed-up")
         return order.placed

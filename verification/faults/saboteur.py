@@ -48,6 +48,13 @@ class Saboteur:
         version = re.search(r"version (\w+)", said)[1]
         self._record.publications.append(Publication(site, edition, version, ordered, time.time()))
 
+    def keep_no_old_version(self, site: str) -> None:
+        """From now on it keeps a version that it has replaced only while a job needs it."""
+        file = self._disk(site).parent / "policy.json"
+        draft = file.with_suffix(".draft")
+        draft.write_text(json.dumps(json.loads(file.read_text()) | {"kept_versions": 0}))
+        draft.replace(file)
+
     def give_archive(self, site: str) -> None:
         """From its next start on, the site moves the old segments of its log there."""
         archive = self._disk(site).parent / "log-archive"

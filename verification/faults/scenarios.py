@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from random import Random
 from typing import Callable
 
-from . import machine_scenarios, operator_scenarios
+from . import machine_scenarios, operator_scenarios, waiting_scenarios
 from .book import Book
 from .draws import draw_rounds
 from .moves import OUTAGE_SECONDS, hold, leader_first, lift_all, load_before_an_outage, outage, tempt_to_forget
@@ -406,8 +406,10 @@ class Scenario:
 
 # The longest come first, so that clusters that run side by side end together.
 SCENARIOS = {
+    "long-wait": Scenario(waiting_scenarios.long_wait),
     "random": Scenario(random_faults),
     "outages": Scenario(outages),
+    "waits": Scenario(waiting_scenarios.waits),
     "mid-loop": Scenario(mid_loop),
     "absences": Scenario(absences, coordinators=1),
     "coordinator-disks": Scenario(coordinator_disks),

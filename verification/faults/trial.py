@@ -14,7 +14,7 @@ from ..harness.cluster import Cluster, eventually, running_cluster
 from ..harness.command import CommandFailed, larkspur
 from .analysts import Analysts
 from .book import Book
-from .checks import boundary, explanations, ledger, loops, memory, outages, perimeter, removals, results
+from .checks import boundary, explanations, ledger, loops, memory, outages, perimeter, removals, results, waits
 from .checks.findings import Findings
 from .clocks import separate_clocks
 from .operations import Operator
@@ -59,7 +59,7 @@ class Trial:
         record.save(self.folder / "record.jsonl")
         self._audit(record, anchors)
         findings.figures.append(_faults_in_words(record, time.monotonic() - started))
-        for promise in (ledger, explanations, results, removals, loops, outages, boundary, perimeter, memory):
+        for promise in (ledger, explanations, results, removals, loops, outages, waits, boundary, perimeter, memory):
             promise.check(record, findings)
         if not findings.violations:
             for bulk in ("cluster", "backups"):

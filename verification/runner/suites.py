@@ -9,7 +9,7 @@ DEFAULT = ["java", "core", "accuracy"]
 
 # Most of a scenario is waiting out the real 30 s and 120 s. A small machine has time for the first few.
 SCENARIOS = ["lender-outage", "coordinator-disks", "site-paused"]
-FURTHER_SCENARIOS = "random mid-loop leader-lost resumed late-replies site-disks memory site-killed site-rot crowd joined-fits".split()
+FURTHER_SCENARIOS = "random waits mid-loop leader-lost resumed late-replies site-disks memory site-killed site-rot crowd joined-fits".split()
 CORES_FOR_ALL_SCENARIOS = 16
 SCENARIO_NEEDS = Needs(4, 9, pinned=True)
 # It waits for nothing but its jobs, and they have only so long.

@@ -26,7 +26,8 @@ def check(record: Record, findings: Findings) -> None:
         ):
             ended = [order for order in record.orders if order.ending]
             needing = [order for order in ended if _may_need(record, order, fault)]
-            _check_those_in_need(fault, _without_built_products(fault, needing), findings)
+            usual = [order for order in needing if not order.wait_for_sites]
+            _check_those_in_need(fault, _without_built_products(fault, usual), findings)
             _check_the_others(fault, [order for order in ended if order not in needing], findings)
             if fault.intermediates_when_lifted:
                 findings.violate(

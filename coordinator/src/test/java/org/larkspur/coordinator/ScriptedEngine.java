@@ -70,9 +70,6 @@ public final class ScriptedEngine implements Engine {
     /** Whether the jobs with that argument find a site unreachable if they look. */
     public volatile boolean remoteIsLost;
 
-    /** How long that site has been silent then. */
-    public volatile Duration remoteSilence = Duration.ofSeconds(126);
-
     /** The resumptions that have waited for the sites for ever, as those of a job with this argument do. */
     public final AtomicInteger unanswered = new AtomicInteger();
 
@@ -118,6 +115,9 @@ public final class ScriptedEngine implements Engine {
         BooleanSupplier lost = () -> remoteIsLost && submission.args().containsKey("remote");
         recovery.open(new Sites(closed, lost, unanswered), attempt, submission, Set::of);
         started.add(attempt);
+        if (submission.args().containsKey("needs") && remoteIsLost) {
+            throw new LarkspurException(ErrorCode.SITE_UNREACHABLE, "lender-01 is silent", "Try later.");
+        }
         if (submission.args().containsKey("unforeseen") && attempt.number() == 1) {
             throw new DatasetNotPinned(Set.of(new DatasetName("remote")));
         }
@@ -176,7 +176,7 @@ public final class ScriptedEngine implements Engine {
 
     @Override
     public List<Absence> absences() {
-        return remoteIsLost ? List.of(new Absence(new SiteId("lender-01"), remoteSilence)) : List.of();
+        return remoteIsLost ? List.of(new Absence(new SiteId("lender-01"), Duration.ofSeconds(126))) : List.of();
     }
 
     @Override

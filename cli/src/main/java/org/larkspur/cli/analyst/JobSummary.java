@@ -50,6 +50,9 @@ final class JobSummary {
             outputs.add(api.output(id, name));
         }
         show(job.json().deepCopy(), job.printed(), outputs);
+        if (job.json().path("resumable").asBoolean()) {
+            spec.commandLine().getErr().println("To go on where it stopped: larkspur resume " + id);
+        }
         if (job.failure().isPresent()) {
             throw job.failure().get();
         }

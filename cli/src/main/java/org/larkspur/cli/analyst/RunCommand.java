@@ -33,6 +33,9 @@ public final class RunCommand extends Subcommand {
     @Mixin
     private JobSummary report;
 
+    @Option(names = "--wait-for-sites", paramLabel = "SECONDS", description = "How long to outlast a site's absence, at most 86400. Default: 120.")
+    private Long waitForSites;
+
     // Gains a free terminal while the job runs. Off because most callers want the results and the job's exit code.
     // Turn it on for a long job, or to submit several. The gain was not measured, and no journal entry covers it.
     @Option(names = "--detach", description = "Print the job's id and return. 'larkspur fetch' picks it up.")
@@ -60,7 +63,7 @@ public final class RunCommand extends Subcommand {
 
     @Override
     protected void run() throws IOException, InterruptedException {
-        SubmitRequest request = call.request();
+        SubmitRequest request = call.request().waiting(waitForSites);
         if (pooled == null && policy != null) {
             throw new CommandFailure(Exit.USAGE, "--policy goes with --pooled. A cluster's sites have their own");
         } else if (pooled == null) {

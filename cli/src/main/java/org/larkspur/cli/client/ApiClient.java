@@ -122,6 +122,16 @@ public final class ApiClient {
                 .asText();
     }
 
+    /**
+     * Returns the id of the job that goes on.
+     *
+     * @param waitForSites null to wait as the failed job did
+     */
+    public String resume(String id, Long waitForSites) throws IOException, InterruptedException {
+        String query = waitForSites == null ? "" : "?wait_for_sites=" + waitForSites;
+        return call("POST", jobPath(id) + "/resume" + query, "").path("id").asText();
+    }
+
     public void cancel(String id) throws IOException, InterruptedException {
         call("DELETE", jobPath(id), "");
     }

@@ -12,13 +12,19 @@ public record SubmitRequest(
         Double tolerance,
         Map<String, String> force,
         List<String> sites,
-        List<String> without) {
+        List<String> without,
+        Long waitForSites) {
 
     public SubmitRequest(String script, Map<String, Object> args, Double tolerance, Map<String, String> force) {
-        this(script, args, UUID.randomUUID().toString(), tolerance, force.isEmpty() ? null : force, null, null);
+        this(script, args, UUID.randomUUID().toString(), tolerance, force.isEmpty() ? null : force, null, null, null);
     }
 
     public SubmitRequest at(List<String> named, List<String> leftOut) {
-        return new SubmitRequest(script, args, requestId, tolerance, force, named, leftOut);
+        return new SubmitRequest(script, args, requestId, tolerance, force, named, leftOut, waitForSites);
+    }
+
+    /** @param seconds null for the default */
+    public SubmitRequest waiting(Long seconds) {
+        return new SubmitRequest(script, args, requestId, tolerance, force, sites, without, seconds);
     }
 }

@@ -1,5 +1,6 @@
 package org.larkspur.cli.main;
 
+import org.larkspur.cli.analyst.ResumeCommand;
 import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.algebra.ByteSize;
@@ -56,6 +57,7 @@ import picocli.CommandLine.ScopeType;
             JobsCommand.class,
             FetchCommand.class,
             RepeatCommand.class,
+            ResumeCommand.class,
             CancelCommand.class,
             ConsoleCommand.class,
             OperatorCommand.class,

@@ -1,5 +1,6 @@
 package org.larkspur.cli.links;
 
+import org.larkspur.site.gateway.Gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.cli.links.Questions.LOANS;
@@ -413,7 +414,9 @@ class GatewayTest {
         world.advance(10);
         world.until(() -> intermediates() == 0);
         assertThat(site.versionsAfterUpkeep()).isEqualTo(2);
-        world.advance(150);
+        world.advance(Gateway.PINS_LAPSE.toSeconds() - 60.0);
+        assertThat(site.versionsAfterUpkeep()).isEqualTo(2);
+        world.advance(30);
         assertThat(site.versionsAfterUpkeep()).isEqualTo(1);
     }
 

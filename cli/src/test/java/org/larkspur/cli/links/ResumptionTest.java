@@ -1,5 +1,10 @@
 package org.larkspur.cli.links;
 
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.SiteId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.cli.links.Questions.LOANS;
@@ -191,6 +196,34 @@ class ResumptionTest {
 
         assertThat(world.lender1.versionsAfterUpkeep()).isEqualTo(2);
         assertThat(world.ask(resume(), scoreOf(LOANS))).containsExactly(SUM, SUM);
+    }
+
+    @Test
+    void aHeldVersionOutlastsItsAttemptACutAndANewLeaderUntilItIsLetGo() throws Exception {
+        AtomicReference<Map<SiteId, Set<DataVersion>>> held = new AtomicReference<>(
+                Map.of(world.lender1.id, Set.of(stored.versions().get(world.lender1.id))));
+        world.hub().holdVersions(() -> Optional.of(held.get()));
+        world.advance(3);
+        first.close();
+        world.cut("lender-1");
+        world.advance(600);
+        world.kill(Simulation.FIRST);
+        world.hub(Simulation.SECOND).holdVersions(Optional::empty);
+        world.hub(Simulation.SECOND).lead(2);
+        world.heal("lender-1");
+        world.advance(40);
+        assertThat(world.lender1.versionsAfterUpkeep()).isEqualTo(2);
+        world.hub(Simulation.SECOND).holdVersions(() -> Optional.of(held.get()));
+        world.advance(40);
+        assertThat(world.lender1.versionsAfterUpkeep()).isEqualTo(2);
+
+        Federation second = resume();
+        assertThat(world.ask(second, scoreOf(LOANS))).containsExactly(SUM, SUM);
+        second.close();
+        held.set(Map.of());
+        world.advance(3);
+
+        assertThat(world.lender1.versionsAfterUpkeep()).isOne();
     }
 
     private JobResult run(String leader, AttemptId attempt, RecoveryLog log) throws Exception {

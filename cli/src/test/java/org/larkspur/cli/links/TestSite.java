@@ -1,5 +1,6 @@
 package org.larkspur.cli.links;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -52,6 +53,9 @@ final class TestSite implements AutoCloseable {
 
     /** No pass ends before this does. */
     volatile CompletableFuture<Void> scansUntil = CompletableFuture.completedFuture(null);
+
+    /** How many consumers have been given the rows, in all its lives. */
+    final AtomicInteger passes = new AtomicInteger();
 
     /** From its next start. Otherwise a real read might seem to last while the test runs the clock. */
     boolean timesItsDisk;
@@ -177,6 +181,7 @@ final class TestSite implements AutoCloseable {
 
         @Override
         public CompletableFuture<PassResult> submit(Request request, Cohort cohort, ScanConsumer consumer) {
+            passes.incrementAndGet();
             CompletableFuture<Void> held = scansUntil;
             CompletableFuture<PassResult> pass = own.submit(request, cohort, consumer);
             return held.isDone() ? pass : pass.thenCombine(held, (result, _) -> result);

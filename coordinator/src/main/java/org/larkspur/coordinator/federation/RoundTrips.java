@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.federation;
 
+import org.larkspur.algebra.fragment.Answer;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,12 +52,14 @@ final class RoundTrips {
     private final LongAdder bytesFrom = new LongAdder();
     private final LongAdder bytesTo = new LongAdder();
     private long nextStep;
+    private volatile boolean mayRepeat;
     private volatile Duration patience = Absence.USUAL_PATIENCE;
     private volatile ReplyCollector open;
 
     /** @param resumption how many leaders the attempt had before this one */
     RoundTrips(Hub hub, AttemptId attempt, long term, int resumption, long firstStep) {
         this.resumption = resumption;
+        this.mayRepeat = resumption > 0;
         this.nextStep = firstStep;
         this.hub = hub;
         this.attempt = attempt;
@@ -115,7 +118,13 @@ final class RoundTrips {
 
     /** No reply matches the new stamp. The sites that owed one are still what the attempt is waiting for. */
     void dropLastAnswers() {
+        mayRepeat = true;
         open = new ReplyCollector(new Stamp(attempt, 0, 0), Set.copyOf(open.owing()));
+    }
+
+    /** Whether a step may ask what an earlier one did: after a change of leader, a suspension, or a site's loss of its values. */
+    boolean mayRepeat() {
+        return mayRepeat;
     }
 
     boolean hasAsked(SiteId site) {
@@ -141,6 +150,10 @@ final class RoundTrips {
 
     void take(SiteReply reply) {
         bytesFrom.add(reply.bytes());
+        if (reply.outcome() instanceof SiteReply.Answered answered
+                && answered.answers().stream().anyMatch(Answer.Forgotten.class::isInstance)) {
+            mayRepeat = true;
+        }
         open.offer(reply);
     }
 

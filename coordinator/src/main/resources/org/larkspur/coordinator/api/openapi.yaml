@@ -69,7 +69,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Cancel a job
-      description: The job fails with `CANCELLED`. One that has already ended stays as it is.
+      description: The job fails with `CANCELLED`. One that has already ended stays as it is, but gives up its stored replies.
       responses:
         "200": {$ref: "#/components/responses/Job"}
         "307": {$ref: "#/components/responses/Redirect"}
@@ -86,6 +86,20 @@ paths:
       responses:
         "202": {$ref: "#/components/responses/Accepted"}
         "307": {$ref: "#/components/responses/Redirect"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/jobs/{id}/resume:
+    parameters:
+      - $ref: "#/components/parameters/JobId"
+    post:
+      summary: Carry on a job that failed with `SITE_UNREACHABLE` in the last day
+      description: >-
+        A new job goes on from its stored replies, on the same versions. Asked again, it gives the same job, unless that has
+        failed in the same way.
+      parameters:
+        - {name: wait_for_sites, in: query, description: "As in a submission. By default, as the failed job had it.", schema: {type: number}}
+      responses:
+        "202": {$ref: "#/components/responses/Accepted"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/jobs/{id}/plan:
@@ -422,6 +436,12 @@ components:
                 type: [array, "null"]
                 minItems: 1
                 items: {type: string}
+              wait_for_sites:
+                description: The seconds for which the job outlasts a site's absence.
+                type: [number, "null"]
+                minimum: 0
+                maximum: 86400
+                default: 120
               tolerance:
                 description: The relative error that you accept.
                 type: [number, "null"]
@@ -514,10 +534,10 @@ components:
       additionalProperties: false
       properties:
         code:
-          description: The last five concern a request, and never a job.
+          description: The last six concern a request, and never a job.
           enum: [SCRIPT_ERROR, UNSUPPORTED, ROW_DATA_RELEASE, TOO_FEW_ROWS, CROSS_SITE_ROWS, KEY_MISMATCH,
                  POLICY_DENIED, NUMERICALLY_UNSTABLE, SITE_UNREACHABLE, VERSION_UNAVAILABLE, LIMIT_EXCEEDED,
-                 CANCELLED, INTERNAL, UNAUTHORIZED, NOT_FOUND, NOT_READY, REQUEST_ID_REUSED, UNAVAILABLE]
+                 CANCELLED, INTERNAL, UNAUTHORIZED, NOT_FOUND, NOT_READY, NOT_RESUMABLE, REQUEST_ID_REUSED, UNAVAILABLE]
         message: {type: string}
         line: {type: integer}
         hint: {type: string}
@@ -611,6 +631,10 @@ components:
         sites: {type: array, items: {type: string}}
         without: {type: array, items: {type: string}}
         tolerance: {type: number}
+        wait_for_sites: {type: integer}
+        resumable: {type: boolean, description: "It has failed for want of a site, and can be resumed."}
+        resumes: {type: string, description: The id of the failed job that it carries on.}
+        resumed_as: {type: string, description: The id of the job that has carried it on.}
 
     Plan:
       type: object

@@ -8,6 +8,7 @@ import { hasEnded, progress, secondsRun, stateBadge, title } from "./progress.js
 import { resultPanel } from "./result.js";
 
 const LINES_AROUND_AN_ERROR = 2;
+const WAITS = { "as before": "", "for an hour": 3600, "for a day": 86400 };
 
 export function jobView(region, id) {
   const [summary, outcome, planned, record] = [html("div"), html("div"), html("div"), html("div")];
@@ -21,6 +22,16 @@ export function jobView(region, id) {
     problem.hidden = !failure;
   }
 
+  async function resume(seconds) {
+    try {
+      const next = await call(`${jobPath(id)}/resume${seconds && `?wait_for_sites=${seconds}`}`, "POST");
+      location.hash = `#${jobPath(next.id)}`;
+    } catch (failure) {
+      problem.textContent = `The job may not have been resumed: ${failure.message}. Try again.`;
+      problem.hidden = false;
+    }
+  }
+
   return async () => {
     const job = await call(jobPath(id));
     if (!plan) {
@@ -28,7 +39,7 @@ export function jobView(region, id) {
       fill(planned, planPanel(plan, job), plan.choices.length > 0 && choicesPanel(plan));
     }
     fill(summary, heading(job, cancel), !hasEnded(job) && progress(job, plan), costs(job, plan.estimate));
-    fill(outcome, job.error && errorPanel(job), job.state === "COMPLETED" && resultPanel(job));
+    fill(outcome, job.error && errorPanel(job, resume), job.state === "COMPLETED" && resultPanel(job));
     fill(record, html("div.pair", panel("Script", "", listing(job, 1, Infinity)), provenancePanel(job)));
     problem.hidden ||= hasEnded(job);
     return !hasEnded(job);
@@ -61,7 +72,7 @@ function costs(job, estimate) {
   );
 }
 
-function errorPanel(job) {
+function errorPanel(job, resume) {
   const { code, message, line, hint } = job.error;
   return html(
     "section.panel.error",
@@ -69,6 +80,20 @@ function errorPanel(job) {
     html("p.message", message),
     line > 0 && listing(job, line - LINES_AROUND_AN_ERROR, line + LINES_AROUND_AN_ERROR),
     hint && html("p.hint", hint),
+    job.resumable && resumeControl(resume),
+    job.resumed_as && html("p", html("a", { href: `#${jobPath(job.resumed_as)}` }, "It has been resumed.")),
+  );
+}
+
+function resumeControl(resume) {
+  const waits = html(
+    "select",
+    Object.entries(WAITS).map(([name, seconds]) => html("option", { value: String(seconds) }, name)),
+  );
+  return html(
+    "p.resume",
+    html("button", { click: () => resume(waits.value) }, "Resume"),
+    html("label", " and wait for its sites ", waits),
   );
 }
 
@@ -131,7 +156,14 @@ function provenancePanel(job) {
   return panel(
     "Provenance",
     "",
-    facts([["Job", job.id], ["Attempt", job.attempt], ["Submitted", moment(job.accepted_at)], ...args]),
+    facts([
+      ["Job", job.id],
+      ...(job.resumes ? [["Resumes", job.resumes]] : []),
+      ["Attempt", job.attempt],
+      ["Submitted", moment(job.accepted_at)],
+      ["Waits for a site", duration(job.wait_for_sites)],
+      ...args,
+    ]),
     versions.length > 0 && [html("h3", "The version of each site's data"), facts(versions)],
   );
 }

@@ -103,6 +103,24 @@ class ReplayTest {
     }
 
     @Test
+    void newtonsLargeTablesAreNotAskedForAgainOnceTheyAreStored() throws Exception {
+        String newton = """
+                W = read('W'); b = matrix(0.01, 100, 1)
+                for (i in 1:5) { p = 1 / (1 + exp(-W %*% b)); b = b - solve(t(W) %*% (W * (p * (1 - p))) + diag(matrix(50, 100, 1)), t(W) %*% (p - y) + 50 * b) }
+                B = b
+                """;
+        Matrix undisturbed = scripts.run(newton, STEPPED);
+        int trips = consortium.roundTrips;
+        RecoveryLog log = new RecoveryLog();
+        log.storeLargeReplies();
+
+        loseTheLeader(newton, log, 3);
+
+        assertThat(run(newton, resumed(-1))).isEqualTo(undisturbed);
+        assertThat(consortium.roundTrips).isEqualTo(trips - 3);
+    }
+
+    @Test
     void aLostPieceCostsOnlyTime() throws Exception {
         Matrix undisturbed = scripts.run(CARRIED, STEPPED);
 
@@ -125,7 +143,9 @@ class ReplayTest {
 
     private void loseTheLeader(String script, RecoveryLog log, int afterTrips) {
         consortium.beforeEachTrip = () -> {
-            log.takePiece(true).ifPresent(pieces::add);
+            do {
+                log.takePiece(true).ifPresent(pieces::add);
+            } while (log.hasSlices());
             if (consortium.roundTrips > afterTrips) {
                 throw new LeaderLost();
             }

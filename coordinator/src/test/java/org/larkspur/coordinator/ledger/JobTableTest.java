@@ -69,6 +69,33 @@ class JobTableTest {
     }
 
     @Test
+    void aFailedJobKeepsItsRepliesForADayUnlessAnotherTakesThemOver() throws IOException {
+        JobId other = new JobId("other");
+        JobId heir = new JobId("heir");
+        byte[] replies = {1, 2, 3};
+        for (JobId id : List.of(JOB, other)) {
+            AttemptId attempt = new AttemptId(id, 1);
+            accept(id);
+            apply(new Command.Start(attempt, 2));
+            table.apply(new LedgerEntry(table.term(), new Command.Resume(attempt), Map.of(Document.RECOVERY, replies)));
+            apply(new Command.FailResumably(id, 3));
+        }
+        apply(new Command.Age(Retention.OF_REPLIES.toMillis(), Retention.FOR_EVER.toMillis(), 0));
+        reopen();
+        assertThat(table.resumable()).map(Job::id).containsExactlyInAnyOrder(JOB, other);
+
+        apply(new Command.CarryOn(new Command.Accept(heir, ADA, null, 4), JOB));
+        assertThat(table.resumable()).map(Job::id).containsExactly(other);
+        apply(new Command.Age(1, Retention.FOR_EVER.toMillis(), 0));
+
+        assertThat(table.row(other).orElseThrow().pieces(Document.RECOVERY)).isEmpty();
+        assertThat(table.row(JOB).orElseThrow().job().outcome()).isEqualTo(Job.Outcome.FAILED);
+        JobRow row = table.row(heir).orElseThrow();
+        assertThat(row.job().attempt()).isOne();
+        assertThat(table.read(row.places(Document.RECOVERY).getFirst())).isEqualTo(replies);
+    }
+
+    @Test
     void aResumedAttemptDropsTheOutputsThatItsLastLeaderBegan() throws IOException {
         accept(JOB);
         apply(new Command.Start(attempt(1), 2));

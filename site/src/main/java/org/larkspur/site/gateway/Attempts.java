@@ -231,9 +231,10 @@ final class Attempts {
      * Checks everything afresh: the policy may have changed, and the attempt may have been opened before a restart.
      *
      * @param ofExchange the threshold of the masked exchange that the step is one side of. It binds if it is above the policy's
+     * @param mayRepeat whether it may be answered from the pass of a step with another number
      */
     synchronized Outcome<Running> step(
-            long term, Purpose purpose, JobScript script, DecodedWork request, OptionalInt ofExchange) {
+            long term, Purpose purpose, JobScript script, DecodedWork request, OptionalInt ofExchange, boolean mayRepeat) {
         if (!leads(term)) {
             return new Fenced<>();
         }
@@ -276,12 +277,12 @@ final class Attempts {
                         purpose,
                         request.payingFor(permit.probesFor(request.work())),
                         permit,
-                        ofExchange.isPresent());
+                        ofExchange.isPresent(), mayRepeat);
     }
 
     /** From an earlier pass if the same is asked again, and otherwise once there is room for it. */
     private Outcome<Running> serve(
-            Lease lease, Purpose purpose, DecodedWork request, Permit permit, boolean isOfExchange) {
+            Lease lease, Purpose purpose, DecodedWork request, Permit permit, boolean isOfExchange, boolean mayRepeat) {
         AttemptId attempt = purpose.stamp().attempt();
         lease.noteStep(
                 purpose.stamp().step(),
@@ -302,11 +303,9 @@ final class Attempts {
                 isOfExchange);
         long step = purpose.stamp().step();
         Optional<CompletableFuture<List<Verdict>>> known = lease.evaluations()
-                .verdictsOn(
-                        question,
-                        step,
-                        request.keeps(),
-                        () -> evaluator.keptBy(attempt).inventory().values());
+                .verdictsFrom(earlier -> earlier.asked(question)
+                        && (earlier.step() == step
+                                || (mayRepeat && earlier.serves(request.keeps(), evaluator.keptBy(attempt)))));
         if (known.isPresent()) {
             return new Granted<>(lease, new Running(permit, known.get()));
         }

@@ -1,5 +1,6 @@
 package org.larkspur.site.gateway;
 
+import org.larkspur.gate.Cleared;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -32,7 +33,7 @@ final class Evaluation {
 
     private PagedVerdicts paged;
     private long heapBytes;
-    private boolean lackedAValue;
+    private boolean wasAnswered;
 
     private Evaluation(Question question, long step, DecodedWork work, Quota heap) {
         this.question = question;
@@ -75,28 +76,34 @@ final class Evaluation {
         return verdicts != null && !verdicts.isDone();
     }
 
-    /**
-     * A later step may ask the same only to have values kept, or may bring the recipes that were missing. It then needs a pass of its own.
-     *
-     * @param held the values that the attempt has now
-     * @return fails by cancellation if the verdicts turn out to be lost, and the step is then asked again
-     */
-    synchronized Optional<CompletableFuture<List<Verdict>>> answer(
-            Question asked, long askedStep, Set<Lineage> toKeep, Supplier<Set<Lineage>> held) {
-        if (!question.equals(asked) || (verdicts == null ? paged == null : verdicts.isCompletedExceptionally())) {
-            return Optional.empty();
+    long step() {
+        return step;
+    }
+
+    boolean asked(Question other) {
+        return question.equals(other);
+    }
+
+    /** A later step may ask the same only to have values kept, or may bring the recipes that were missing. It then needs a pass of its own. */
+    boolean serves(Set<Lineage> toKeep, KeptValues attempt) {
+        Set<Lineage> held = attempt.inventory().values();
+        synchronized (this) {
+            if (verdicts == null) {
+                return wasAnswered && held.containsAll(toKeep);
+            }
+            return switch (verdicts.state()) {
+                case RUNNING -> keeps.containsAll(toKeep);
+                case SUCCESS -> isAnswer(verdicts.resultNow()) && held.containsAll(toKeep);
+                case FAILED, CANCELLED -> false;
+            };
         }
-        boolean serves = askedStep == step
-                || (!question.isOfExchange()
-                        && (isRunning()
-                                ? keeps.containsAll(toKeep)
-                                : !hasLackedAValue()
-                                        && (toKeep.isEmpty() || held.get().containsAll(toKeep))));
-        if (!serves) {
-            return Optional.empty();
-        }
-        PagedVerdicts pages = paged;
-        return Optional.of(verdicts != null ? verdicts : CompletableFuture.supplyAsync(() -> read(pages)));
+    }
+
+    /** Empty if they are gone. If they turn out to be, the future fails by cancellation, and the step is then asked again. */
+    synchronized Optional<CompletableFuture<List<Verdict>>> verdicts() {
+        return verdicts != null
+                ? Optional.of(verdicts).filter(pass -> !pass.isCompletedExceptionally())
+                : Optional.ofNullable(paged).map(pages -> CompletableFuture.supplyAsync(() -> read(pages)));
     }
 
     void free() {
@@ -113,12 +120,9 @@ final class Evaluation {
         }
     }
 
-    private boolean hasLackedAValue() {
-        return verdicts == null ? lackedAValue : lacksAValue(verdicts.resultNow());
-    }
-
-    private static boolean lacksAValue(List<Verdict> found) {
-        return found.stream().anyMatch(Verdict.Forgotten.class::isInstance);
+    private static boolean isAnswer(List<Verdict> found) {
+        return found.stream().anyMatch(Cleared.class::isInstance)
+                && found.stream().noneMatch(Verdict.Forgotten.class::isInstance);
     }
 
     private List<Verdict> read(PagedVerdicts pages) {
@@ -142,7 +146,7 @@ final class Evaluation {
         synchronized (this) {
             if (verdicts != null) {
                 verdicts = null;
-                lackedAValue = lacksAValue(found);
+                wasAnswered = isAnswer(found);
                 paged = pages.orElse(null);
                 return;
             }

@@ -1,5 +1,6 @@
 package org.larkspur.site.gateway;
 
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -22,12 +23,10 @@ final class Evaluations {
     private boolean lastIsInherited;
     private boolean usedValues;
 
-    Optional<CompletableFuture<List<Verdict>>> verdictsOn(
-            Evaluation.Question question, long step, Set<Lineage> toKeep, Supplier<Set<Lineage>> held) {
-        Optional<CompletableFuture<List<Verdict>>> found =
-                last.flatMap(own -> own.answer(question, step, toKeep, held));
+    Optional<CompletableFuture<List<Verdict>>> verdictsFrom(Predicate<Evaluation> fits) {
+        Optional<CompletableFuture<List<Verdict>>> found = last.filter(fits).flatMap(Evaluation::verdicts);
         if (found.isEmpty()) {
-            found = interrupted.flatMap(own -> own.answer(question, step, toKeep, held));
+            found = interrupted.filter(fits).flatMap(Evaluation::verdicts);
             if (found.isPresent()) {
                 last.ifPresent(Evaluation::free);
                 last = interrupted;
