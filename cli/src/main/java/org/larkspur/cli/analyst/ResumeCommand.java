@@ -1,11 +1,11 @@
 package org.larkspur.cli.analyst;
 
-import picocli.CommandLine.Option;
 import java.io.IOException;
 import org.larkspur.cli.Subcommand;
 import org.larkspur.cli.client.ApiClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -13,10 +13,15 @@ import picocli.CommandLine.Parameters;
         description = "Carries on a job that failed because a site was away, and saves its outputs.",
         footer = "  larkspur resume 6b1f0c52-8e0d-4a57-9c1e-2f7a3d904be1 --wait-for-sites 7200")
 public final class ResumeCommand extends Subcommand {
-    @Parameters(paramLabel = "JOB", description = "The id of one of your jobs that failed with SITE_UNREACHABLE in the last day.")
+    @Parameters(
+            paramLabel = "JOB",
+            description = "The id of one of your jobs that failed with SITE_UNREACHABLE in the last day.")
     private String id;
 
-    @Option(names = "--wait-for-sites", paramLabel = "SECONDS", description = "How long to outlast a site's absence. Default: as the job did.")
+    @Option(
+            names = "--wait-for-sites",
+            paramLabel = "SECONDS",
+            description = "How long to outlast a site's absence. Default: as the job did.")
     private Long waitForSites;
 
     // Gains a free terminal, as in RunCommand, and is off for the same reason.

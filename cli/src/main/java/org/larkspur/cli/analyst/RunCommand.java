@@ -33,7 +33,10 @@ public final class RunCommand extends Subcommand {
     @Mixin
     private JobSummary report;
 
-    @Option(names = "--wait-for-sites", paramLabel = "SECONDS", description = "How long to outlast a site's absence, at most 86400. Default: 120.")
+    @Option(
+            names = "--wait-for-sites",
+            paramLabel = "SECONDS",
+            description = "How long to outlast a site's absence, at most 86400. Default: 120.")
     private Long waitForSites;
 
     // Gains a free terminal while the job runs. Off because most callers want the results and the job's exit code.

@@ -1,6 +1,5 @@
 package org.larkspur.cli.main;
 
-import org.larkspur.cli.analyst.ResumeCommand;
 import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.algebra.ByteSize;
@@ -18,6 +17,7 @@ import org.larkspur.cli.analyst.LibraryCommand;
 import org.larkspur.cli.analyst.LoginCommand;
 import org.larkspur.cli.analyst.OperatorCommand;
 import org.larkspur.cli.analyst.RepeatCommand;
+import org.larkspur.cli.analyst.ResumeCommand;
 import org.larkspur.cli.analyst.RunCommand;
 import org.larkspur.cli.audit.AuditCommand;
 import org.larkspur.cli.cluster.ClusterCommand;

@@ -1,6 +1,5 @@
 package org.larkspur.cli.links;
 
-import org.larkspur.site.gateway.Gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.cli.links.Questions.LOANS;
@@ -414,9 +413,10 @@ class GatewayTest {
         world.advance(10);
         world.until(() -> intermediates() == 0);
         assertThat(site.versionsAfterUpkeep()).isEqualTo(2);
-        world.advance(Gateway.PINS_LAPSE.toSeconds() - 60.0);
+        world.advance(600);
         assertThat(site.versionsAfterUpkeep()).isEqualTo(2);
-        world.advance(30);
+        world.hub(Simulation.SECOND).lead(2);
+        world.advance(3);
         assertThat(site.versionsAfterUpkeep()).isEqualTo(1);
     }
 

@@ -45,7 +45,8 @@ class RepeatedStepTest {
     /** Too many cells for the heap's allowance, as a descent's path has. */
     private static final Work LARGE = new Work(
             IntStream.rangeClosed(1, FRAGMENTS)
-                    .<Fragment>mapToObj(k -> new Fragment.Sums(Cohort.allOf(LOANS), X.select(0).times(row(k))))
+                    .<Fragment>mapToObj(k ->
+                            new Fragment.Sums(Cohort.allOf(LOANS), X.select(0).times(row(k))))
                     .toList(),
             Set.of());
 
@@ -80,7 +81,8 @@ class RepeatedStepTest {
 
         assertThat(world.finish(answers)).containsExactly(FIRST_SUMS, FIRST_SUMS);
         assertThat(healthy.passes).hasValue(passes);
-        assertThat(healthy.lines("partial").stream().filter(line -> line.get("try").asInt() == 2))
+        assertThat(healthy.lines("partial").stream()
+                        .filter(line -> line.get("try").asInt() == 2))
                 .hasSize(FRAGMENTS);
     }
 
@@ -152,8 +154,8 @@ class RepeatedStepTest {
         healthy.scansUntil = new CompletableFuture<>();
         world.lender2.scansUntil = new CompletableFuture<>();
         Future<List<Answer>> answers = world.asking(job, LARGE);
-        world.until(() -> healthy.scansUntil.getNumberOfDependents() > 0
-                && world.lender2.scansUntil.getNumberOfDependents() > 0);
+        world.until(() ->
+                healthy.scansUntil.getNumberOfDependents() > 0 && world.lender2.scansUntil.getNumberOfDependents() > 0);
         if (hasFinished) {
             long before = job.traffic().bytesFromSites();
             healthy.scansUntil.complete(null);
@@ -171,6 +173,7 @@ class RepeatedStepTest {
     }
 
     private static Matrix row(double scale) {
-        return Matrix.row(IntStream.rangeClosed(1, COLUMNS).mapToDouble(k -> k * scale).toArray());
+        return Matrix.row(
+                IntStream.rangeClosed(1, COLUMNS).mapToDouble(k -> k * scale).toArray());
     }
 }

@@ -49,7 +49,8 @@ class OutlastingTest {
             JsonNode job = cluster.leader().ada().awaitEnd(id);
             assertThat(job.get("state").asText()).isEqualTo("COMPLETED");
             assertThat(job.get("attempt").asInt()).isOne();
-            await().until(() -> cluster.leader().jobs.heldVersions().orElseThrow().isEmpty());
+            await().until(() ->
+                    cluster.leader().jobs.heldVersions().orElseThrow().isEmpty());
         }
     }
 
@@ -61,7 +62,7 @@ class OutlastingTest {
             awaitSetAside(cluster, id);
 
             assertThat(ada.delete("/v1/jobs/" + id).errorCode()).isEqualTo("CANCELLED");
-            assertThat(cluster.leader().jobs.load().waiting()).isZero();
+            assertThat(cluster.leader().jobs.load().queued()).isZero();
             assertThat(ada.post("/v1/jobs/" + id + "/resume", "").errorCode()).isEqualTo("NOT_RESUMABLE");
         }
     }
@@ -75,7 +76,11 @@ class OutlastingTest {
             restart(cluster);
             Analyst ada = cluster.leader().ada();
             assertThat(cluster.leader().jobs.heldVersions()).contains(FIRST_VERSION);
-            assertThat(cluster.leader().as("bob").post("/v1/jobs/" + id + "/resume", "").status()).isEqualTo(404);
+            assertThat(cluster.leader()
+                            .as("bob")
+                            .post("/v1/jobs/" + id + "/resume", "")
+                            .status())
+                    .isEqualTo(404);
 
             String early = resume(ada, id);
             assertThat(ada.awaitEnd(early).at("/error/code").asText()).isEqualTo("SITE_UNREACHABLE");
@@ -89,7 +94,8 @@ class OutlastingTest {
             assertThat(List.of(resume(ada, id), resume(ada, early))).containsOnly(last);
             assertThat(ada.job(id).get("error")).isEqualTo(failed.get("error"));
             assertThat(ada.job(id).get("resumed_as").asText()).isEqualTo(early);
-            await().until(() -> cluster.leader().jobs.heldVersions().orElseThrow().isEmpty());
+            await().until(() ->
+                    cluster.leader().jobs.heldVersions().orElseThrow().isEmpty());
         }
     }
 
@@ -103,9 +109,12 @@ class OutlastingTest {
             assertThat(ada.delete("/v1/jobs/" + id).errorCode()).isEqualTo("SITE_UNREACHABLE");
 
             assertThat(ada.post("/v1/jobs/" + id + "/resume", "").errorCode()).isEqualTo("NOT_RESUMABLE");
-            await().until(() -> cluster.leader().jobs.heldVersions().orElseThrow().isEmpty());
+            await().until(() ->
+                    cluster.leader().jobs.heldVersions().orElseThrow().isEmpty());
             for (String bad : List.of("-1", "86401", "'long'")) {
-                assertThat(ada.post("/v1/jobs", NEEDING + ", 'wait_for_sites': " + bad + "}").status()).isEqualTo(400);
+                assertThat(ada.post("/v1/jobs", NEEDING + ", 'wait_for_sites': " + bad + "}")
+                                .status())
+                        .isEqualTo(400);
             }
         }
     }
@@ -151,7 +160,13 @@ class OutlastingTest {
     }
 
     private static void awaitSetAside(Coordinators cluster, String id) {
-        await().atMost(Coordinators.PATIENCE).until(() -> cluster.leader().ada().job(id).path("waiting_for").asText().startsWith("lender-01, last heard"));
+        await().atMost(Coordinators.PATIENCE)
+                .until(() -> cluster.leader()
+                        .ada()
+                        .job(id)
+                        .path("waiting_for")
+                        .asText()
+                        .startsWith("lender-01, last heard"));
         assertThat(cluster.leader().jobs.load().running()).isZero();
         assertThat(cluster.leader().jobs.load().memoryBytes()).isZero();
     }
@@ -163,7 +178,8 @@ class OutlastingTest {
     }
 
     private Coordinators startInAnOutage() throws IOException {
-        Coordinators cluster = new Coordinators(folder, 1, new JobLimits(1, 1, 9, 9, 9, Duration.ofDays(1)), Retention.STANDARD);
+        Coordinators cluster =
+                new Coordinators(folder, 1, new JobLimits(1, 1, 9, 9, 9, Duration.ofDays(1)), Retention.STANDARD);
         cluster.engine.remoteIsLost = true;
         cluster.engine.release.countDown();
         return cluster;

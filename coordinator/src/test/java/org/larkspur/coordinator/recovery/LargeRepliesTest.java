@@ -47,7 +47,10 @@ class LargeRepliesTest {
             large.add(reply);
             assertThat(large.find(QUESTION)).contains(reply);
             while (large.hasUnsent()) {
-                pieces.add(RecoveryPiece.newBuilder().setSlice(large.takeSlice().orElseThrow()).build().toByteArray());
+                pieces.add(RecoveryPiece.newBuilder()
+                        .setSlice(large.takeSlice().orElseThrow())
+                        .build()
+                        .toByteArray());
             }
         }
         return pieces;

@@ -234,7 +234,12 @@ final class Attempts {
      * @param mayRepeat whether it may be answered from the pass of a step with another number
      */
     synchronized Outcome<Running> step(
-            long term, Purpose purpose, JobScript script, DecodedWork request, OptionalInt ofExchange, boolean mayRepeat) {
+            long term,
+            Purpose purpose,
+            JobScript script,
+            DecodedWork request,
+            OptionalInt ofExchange,
+            boolean mayRepeat) {
         if (!leads(term)) {
             return new Fenced<>();
         }
@@ -277,7 +282,8 @@ final class Attempts {
                         purpose,
                         request.payingFor(permit.probesFor(request.work())),
                         permit,
-                        ofExchange.isPresent(), mayRepeat);
+                        ofExchange.isPresent(),
+                        mayRepeat);
     }
 
     /** From an earlier pass if the same is asked again, and otherwise once there is room for it. */

@@ -1,13 +1,12 @@
 package org.larkspur.site.gateway;
 
-import org.larkspur.gate.Cleared;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.gate.Cleared;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.Quota;

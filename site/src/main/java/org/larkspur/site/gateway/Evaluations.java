@@ -1,13 +1,10 @@
 package org.larkspur.site.gateway;
 
-import java.util.function.Predicate;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.larkspur.algebra.Lineage;
 import org.larkspur.gate.Verdict;
 
 /**

@@ -89,7 +89,8 @@ final class Steps {
                                     purpose,
                                     scriptOf(step),
                                     decoded.get(),
-                                    OptionalInt.of(step.getDeal().getThreshold()), false),
+                                    OptionalInt.of(step.getDeal().getThreshold()),
+                                    false),
                             purpose)
                     .ifPresent(grant -> masked.start(
                             step.getDeal(), purpose.under(grant.lease().policy()), work, grant.lease(), grant.value()));
@@ -101,7 +102,15 @@ final class Steps {
     private void evaluate(Wire.Step step, Purpose purpose, DecodedWork work) {
         boolean inFull = step.getInFull();
         List<Wire.Reuse> reuses = step.getReusesList();
-        refusals.granted(attempts.step(step.getTerm(), purpose, scriptOf(step), work, OptionalInt.empty(), step.getMayRepeat()), purpose)
+        refusals.granted(
+                        attempts.step(
+                                step.getTerm(),
+                                purpose,
+                                scriptOf(step),
+                                work,
+                                OptionalInt.empty(),
+                                step.getMayRepeat()),
+                        purpose)
                 .ifPresent(grant -> grant.value()
                         .verdicts()
                         .thenAccept(verdicts -> {
