@@ -86,6 +86,10 @@ class Job:
         query = "" if wait_for_sites is None else f"?wait_for_sites={wait_for_sites:f}"
         return Job(self._coordinators, self._coordinators.call("POST", f"{self._path}/resume{query}")["id"])
 
+    def share(self, analyst: str) -> None:
+        """Lets another analyst give this job as a library procedure's `model`."""
+        self._coordinators.call("POST", f"{self._path}/share?analyst={quote(analyst, safe='')}")
+
     def result(self, timeout: float | None = None, progress: Progress = None) -> Result:
         """Waits for the job to end. If it failed, raises its error.
 
