@@ -147,6 +147,24 @@ def test_a_running_job_shows_progress_and_why_it_waits(page, client, named):
         named.command("heal", "west")
 
 
+def test_a_job_that_lacked_a_site_is_resumed(page, client, named):
+    job = client.submit(DESCENT, {"iterations": 15_000}, wait_for_sites=1)
+    eventually(lambda: job.status().stats["round_trips"] > 1, 60, "progress")
+    page.visit(f"#/jobs/{job.id}")
+    named.command("cut", "west")
+    try:
+        Select(page.find(".resume select")).select_by_visible_text("for an hour")
+        page.find(".resume button", "Resume").click()
+        page.find(".held", "Waiting for west")
+        page.find("dd", job.id)
+        with named.analyst() as api:
+            assert api.job(job.resume().id)["wait_for_sites"] == 3600
+        page.find(".title button", "Cancel").click()
+        page.find(".title .badge", "cancelled")
+    finally:
+        named.command("heal", "west")
+
+
 def test_the_federation_map_is_to_scale(page):
     page.find("nav a", "Data").click()
     page.find(".range", "north")
