@@ -1,5 +1,6 @@
 package org.larkspur.algebra.fragment;
 
+import org.larkspur.algebra.rows.RowOp;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -68,6 +69,11 @@ public sealed interface Fragment {
             if (weight.cols() != 1) {
                 throw new IllegalArgumentException("a weight has one column");
             }
+        }
+
+        /** Whether it rests on no job's coefficients, as X'X does and a Newton step's table does not. Many jobs then ask for it. */
+        public boolean isCommon() {
+            return RowExpr.inputsFirst(roots()).stream().noneMatch(node -> node.op().unperturbed() instanceof RowOp.Product);
         }
 
         public boolean symmetric() {

@@ -297,11 +297,9 @@ public final class RecoveryLog implements AutoCloseable {
         return ReplyCodec.placeOf(whole);
     }
 
-    /** A table that rests on no coefficients is the same for many jobs, and the sites cache it. It is cheaper to ask again. */
+    /** The sites cache such a table, and it is cheaper to ask again. */
     private static boolean isCommon(Fragment fragment) {
-        return fragment instanceof Fragment.Moments
-                && RowExpr.inputsFirst(fragment.roots()).stream()
-                        .noneMatch(node -> node.op().unperturbed() instanceof RowOp.Product);
+        return fragment instanceof Fragment.Moments table && table.isCommon();
     }
 
     private synchronized int roomForReplies() {

@@ -324,7 +324,7 @@ final class Attempts {
             return new Busy<>();
         }
         CompletableFuture<List<Verdict>> verdicts = evaluate(attempt, lease, question, request, need);
-        if (!request.isOfSharedTables()) {
+        if (!request.isOfCommonTables()) {
             lease.evaluations()
                     .add(Evaluation.of(
                             question, step, request, verdicts, memory.lastVerdicts, evaluator.keptBy(attempt)));
