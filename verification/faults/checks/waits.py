@@ -35,11 +35,11 @@ def check(record: Record, findings: Findings) -> None:
 
 
 def _releases(record: Record, jobs: set[str | None]) -> dict[str, list[tuple[Step, str]]]:
-    """Each site's aggregates for those jobs, in order, each with its fragment."""
+    """Each site's aggregates for those jobs, in order, each with its fragment. A check of ranges, which every run ends with, is left out."""
     found: dict[str, list[tuple[Step, str]]] = defaultdict(list)
     for site, folder in record.logs.items() if jobs else ():
         for line in map(json.loads, record.log_lines(site, folder)):
-            if line["kind"] == "aggregate" and line["job"] in jobs:
+            if line["what"] == "partial" and line["job"] in jobs:
                 found[site].append(((line["job"], line["attempt"], line["try"] // TRIES_PER_LEADER, line["step"]), line["fragment"]))
     return found
 

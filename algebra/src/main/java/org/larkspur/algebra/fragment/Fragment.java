@@ -1,6 +1,5 @@
 package org.larkspur.algebra.fragment;
 
-import org.larkspur.algebra.rows.RowOp;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,6 +8,7 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 
 /** An aggregate over a cohort: a pure function of one data version and of the broadcast values inside its operands. */
 public sealed interface Fragment {
@@ -73,7 +73,8 @@ public sealed interface Fragment {
 
         /** Whether it rests on no job's coefficients, as X'X does and a Newton step's table does not. Many jobs then ask for it. */
         public boolean isCommon() {
-            return RowExpr.inputsFirst(roots()).stream().noneMatch(node -> node.op().unperturbed() instanceof RowOp.Product);
+            return RowExpr.inputsFirst(roots()).stream()
+                    .noneMatch(node -> node.op().unperturbed() instanceof RowOp.Product);
         }
 
         public boolean symmetric() {

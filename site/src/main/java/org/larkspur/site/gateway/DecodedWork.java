@@ -109,7 +109,9 @@ record DecodedWork(
     /** Whether it asks only for large tables, which the site caches for all jobs. */
     boolean isOfCommonTables() {
         return resultCells > Evaluation.MOST_CELLS_ON_THE_HEAP
-                && tables.keySet().containsAll(lineages) && work.fragments().stream().allMatch(fragment -> fragment instanceof Fragment.Moments table && table.isCommon());
+                && tables.keySet().containsAll(lineages)
+                && work.fragments().stream()
+                        .allMatch(fragment -> fragment instanceof Fragment.Moments table && table.isCommon());
     }
 
     /** The same work, charged also for what the site asks itself beside it. */
