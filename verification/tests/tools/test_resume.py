@@ -72,8 +72,10 @@ def fit_without_south(cluster, client):
         fit = background.submit(model.fit, "loans", "bad", COLUMNS)
         eventually(is_iterating, 120, "the fit to iterate")
         cluster.kill("south")
-        yield fit
-        cluster.command("start", "south")
+        try:
+            yield fit
+        finally:
+            cluster.command("start", "south")
         eventually(lambda: cluster.is_ready("south") and cluster.leader(), 120, "south to be back")
 
 

@@ -29,6 +29,15 @@ final class PlanText {
 
     private PlanText() {}
 
+    static Stream<String> onDecompositions(double seconds) {
+        return seconds < 0.005
+                ? Stream.empty()
+                : Stream.of(String.format(
+                        Locale.ROOT,
+                        "Decompositions at the coordinator take %.2f s of this plan, whatever is chosen.",
+                        seconds));
+    }
+
     static String of(
             Plan plan,
             Estimate estimate,
