@@ -6,7 +6,7 @@ import org.larkspur.algebra.id.SiteId;
 /** A site that cannot be asked anything just now, and how long it has been silent, under this leader and earlier ones. */
 public record Absence(SiteId site, Duration silence) {
     /** How long a job waits for a site unless its analyst has said otherwise. */
-    public static final Duration USUAL_PATIENCE = Duration.ofSeconds(120);
+    public static final Duration USUAL_PATIENCE = Duration.ofMinutes(2);
 
     /**
      * A job fails so much later than its patience, and the promise allows 10 s. The last heartbeat may have come a beat before the

@@ -142,7 +142,7 @@ class OutlastingTest {
 
     private static SiteWait waitFrom(int second, long storedBytes) {
         JobError failure = new JobError(ErrorCode.SITE_UNREACHABLE, "silent", "Wait.");
-        return new SiteWait(failure, Set.of(LENDER), Duration.ofSeconds(600), storedBytes, nanos(second));
+        return new SiteWait(failure, Set.of(LENDER), Duration.ofMinutes(10), storedBytes, nanos(second));
     }
 
     private static long nanos(int seconds) {
