@@ -4,6 +4,7 @@ import json
 import pickle
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from urllib.request import HTTPSHandler
 
 import larkspur
 import numpy as np
@@ -13,7 +14,7 @@ from larkspur import errors
 from numpy.testing import assert_allclose
 from sklearn.linear_model import LogisticRegression
 
-from ...harness.cluster import eventually, running_cluster
+from ...harness.cluster import _direct, eventually, running_cluster
 from ...harness.command import larkspur as command
 from ..privacy.approvals import _replace, node_folder
 
@@ -107,10 +108,12 @@ def test_a_fit_waits_and_meanwhile_has_no_place(cluster):
     client = larkspur.connect(cluster.folder).wait_for_sites(3600)
     with fit_without_south(cluster, client) as fit:
 
-        def unfinished():
-            return json.loads(command("operator", "jobs", "--json", "--dir", cluster.folder).stdout)["jobs"]
+        def has_let_go():
+            (job,) = json.loads(command("operator", "jobs", "--json", "--dir", cluster.folder).stdout)["jobs"]
+            with _direct(HTTPSHandler(context=cluster.trust)).open(cluster.description["api"][0].rstrip("/") + "/metrics") as page:
+                return job["memory_bytes"] == 0 and b"larkspur_coordinator_jobs_running 0" in page.read()
 
-        eventually(lambda: [job["memory_bytes"] for job in unfinished()] == [0], 60, "the job to give up its memory")
+        eventually(has_let_go, 60, "the job to give up its place and memory")
 
     assert_allclose(fit.result(120).coef_, pooled_coefficients(), rtol=1e-9)
 

@@ -49,7 +49,8 @@ class BoundaryTest {
                     .noneMatch(method -> Modifier.isStatic(method.getModifiers()) && !method.isSynthetic());
         }
         assertThat(callers(Cleared.class, "<init>"))
-                .containsExactly("AuditedTable", "OutcomeRules", "PartRules", "ReleaseGate", "SampleAudit");
+                .containsExactly(
+                        "AuditedTable", "ClearedDigest", "OutcomeRules", "PartRules", "ReleaseGate", "SampleAudit");
         assertThat(callers(AdditiveShare.class, "<init>")).containsExactly("JoinedGate", "JointGate");
         noClasses()
                 .should()

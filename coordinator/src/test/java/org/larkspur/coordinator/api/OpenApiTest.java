@@ -111,7 +111,9 @@ class OpenApiTest {
         String failed = ada.submit("{'script': 'stop'}");
         ada.awaitEnd(failed);
         for (String operation : description.operations()) {
-            for (String id : List.of(ada.complete(1, 1), failed, ada.submit("{'script': 'hold'}"), "unknown")) {
+            String lackedASite = operation.endsWith("/resume") ? failedForWantOfASite() : failed;
+            for (String id :
+                    List.of(ada.complete(1, 1), failed, lackedASite, ada.submit("{'script': 'hold'}"), "unknown")) {
                 Reply reply = call(ada, operation, id);
                 description.check(operation, reply);
                 if (reply.status() < 300) {
@@ -195,6 +197,14 @@ class OpenApiTest {
                 description.checkError(reply);
             }
         }
+    }
+
+    private static String failedForWantOfASite() {
+        cluster.engine.remoteIsLost = true;
+        String id = ada.submit("{'script': 'persist', 'args': {'needs': 1}}");
+        ada.awaitEnd(id);
+        cluster.engine.remoteIsLost = false;
+        return id;
     }
 
     private static Reply call(Analyst analyst, String operation, String id) {
