@@ -1,5 +1,6 @@
 package org.larkspur.coordinator.driver;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.larkspur.algebra.SiteChoice;
@@ -7,6 +8,7 @@ import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.federation.Absence;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.recovery.RecoveryLog;
 import org.larkspur.planner.Explanation;
@@ -30,6 +32,8 @@ public interface Engine {
 
     /** If not, all datasets are available. */
     boolean hasOutage();
+
+    List<Absence> absences();
 
     Availability availability(SiteChoice choice, Set<DatasetName> datasets);
 
