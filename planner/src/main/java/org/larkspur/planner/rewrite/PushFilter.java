@@ -1,6 +1,7 @@
 package org.larkspur.planner.rewrite;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -163,6 +164,9 @@ public final class PushFilter implements Rule {
         if (taken.contains(node) && traits.of(node).logical()) {
             return RowExpr.ONE;
         }
+        if (!node.inputs().equals(inputs) && comparesScoreOf(taken, node)) {
+            return node;
+        }
         boolean firstIsOne = !inputs.isEmpty() && inputs.getFirst().equals(RowExpr.ONE);
         return switch (node.op()) {
             case RowOp.Binary(BinaryOp function)
@@ -171,6 +175,20 @@ public final class PushFilter implements Rule {
             case RowOp.Choose _ when firstIsOne && inputs.get(1).cols() == node.cols() -> inputs.get(1);
             default -> node.inputs().equals(inputs) ? node : node.with(inputs);
         };
+    }
+
+    /**
+     * Whether it compares a value that has one of the filters for a column, as a score has a level. Under approvals a site judges such a
+     * test in the segments outside the cohort too, where it must still be the one whose bins the site has listed.
+     */
+    private static boolean comparesScoreOf(List<RowExpr> taken, RowExpr node) {
+        return node.op().isLogical()
+                && RowExpr.inputsFirst(node.inputs().stream()
+                                .filter(input -> !input.op().isLogical())
+                                .toList())
+                        .stream()
+                        .anyMatch(step ->
+                                step.op() instanceof RowOp.Concat && !Collections.disjoint(step.inputs(), taken));
     }
 
     private static Set<RowExpr> union(Set<RowExpr> some, Set<RowExpr> others) {
