@@ -23,7 +23,6 @@ import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.cli.policy.Lender.Loan;
-import org.larkspur.testing.KnownIssue;
 
 /** In each book two columns tell the same rows apart, but for one borrower. The library sums the incomes by each column. */
 class CoincidingGroupsTest {
@@ -158,10 +157,31 @@ class CoincidingGroupsTest {
     }
 
     @Test
-    @KnownIssue(value = "X7: a flag is held against only one run of a number's bins", symptom = "1 rows lie between")
     void norDoTheyByOneWhoseFlagMissesTwoBands() throws IOException {
         try (Lender north = flagged(debt -> (debt > 300 && debt <= 900) || (debt > 1500 && debt <= 2000), 700)) {
             north.assertIncomesDifferByNoneOrEnough(0);
+        }
+    }
+
+    /** The middle band of the debts is marked by an edge of the months, by their own middle band, or by one of four homes. */
+    @ParameterizedTest
+    @CsvSource({"months, 0", "months, 100", "home, 0"})
+    void norByOneThatAnotherNumberOrALevelMisses(String other, int beyond) throws IOException {
+        SortedMap<Long, Loan> book = bookOf(Pair.EDGE_AND_FLAG, -1);
+        book.replaceAll((row, old) -> {
+            double debt = 1 + 7 * row % ROWS;
+            boolean isMarked = (debt > 600 && debt <= 1500) != (debt == 900);
+            boolean byHome = other.equals("home");
+            int months = random.nextInt(1, 100) + (isMarked && !byHome ? 100 : 2 * beyond * random.nextInt(2));
+            int home = random.nextInt(3) + (isMarked && byHome ? 0 : 2);
+            return new Loan(old.id(), old.income(), debt, isMarked && byHome ? 1 : home, months, random.nextInt(2));
+        });
+        try (Lender north = new Lender(root.resolve("north"), 50, "", book)) {
+            means(north, Map.of("by", "debt"));
+            means(north, Map.of("by", other));
+
+            north.assertIncomesDifferByNoneOrEnough(0);
+            assertThat(north.released.get("income")).hasSizeGreaterThan(15);
         }
     }
 

@@ -14,6 +14,7 @@ final class BlockValues {
     private final Function<List<RowExpr>, Map<RowExpr, Matrix>> evaluate;
     private final int rows;
     private final Map<Parts, int[]> partsOfRows = new HashMap<>();
+    private final Map<Binning, int[]> bins = new HashMap<>();
     private final Map<RowExpr, BitSet> nonZero = new HashMap<>();
 
     /** @param recipes are evaluated together, and any other when it is asked for */
@@ -31,6 +32,10 @@ final class BlockValues {
 
     int[] partsAmong(Parts parts) {
         return partsOfRows.computeIfAbsent(parts, _ -> parts.of(values, rows));
+    }
+
+    int[] binsOf(Binning binning) {
+        return bins.computeIfAbsent(binning, _ -> binning.binsOf(cellsOf(binning.value())));
     }
 
     int rows() {

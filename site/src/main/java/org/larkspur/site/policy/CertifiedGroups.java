@@ -1,10 +1,18 @@
 package org.larkspur.site.policy;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.groups.ColumnGroups;
+import org.larkspur.algebra.groups.GroupPiece;
+import org.larkspur.algebra.reference.PlainEvaluator;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 
 /**
  * What a site has certified of one variable, for one version and one way of dividing it. It holds counts, and never leaves.
@@ -31,6 +39,9 @@ record CertifiedGroups(
     /** Codes that a test must take all or none of, and the layer for whose sake. */
     record Pool(List<Integer> codes, Thin place) {}
 
+    /** A value of the variable, and the group that it lies in. */
+    record Point(double value, int group) {}
+
     /** The edges among these that lie inside a cell with rows, and so need a survey of their own. */
     List<Double> unknownAmong(List<Split> splits) {
         return splits.stream()
@@ -52,6 +63,57 @@ record CertifiedGroups(
                         .map(Pool::place)
                         .findFirst();
         };
+    }
+
+    /** The groups that pass a test, unless it divides one. It may compare the variable only with constants. */
+    Optional<BitSet> takenBy(RowExpr test, RowExpr variable) {
+        List<Point> points = pointsFor(List.of(test));
+        Matrix passes = PlainEvaluator.values(
+                        List.of(test),
+                        step -> step.equals(variable) || ColumnReader.isRead(step),
+                        step -> new Matrix(
+                                points.size(),
+                                step.cols(),
+                                IntStream.range(0, points.size() * step.cols())
+                                        .mapToDouble(cell -> points.get(cell / step.cols()).value)
+                                        .toArray()),
+                        points.size())
+                .get(test);
+        BitSet taken = new BitSet();
+        BitSet left = new BitSet();
+        IntStream.range(0, points.size())
+                .forEach(at -> (passes.get(at, 0) == 0 ? left : taken).set(points.get(at).group));
+        return Optional.of(taken).filter(_ -> !taken.intersects(left));
+    }
+
+    /** The ends of each piece, and the numbers at and around each of these recipes' constants within it. */
+    List<Point> pointsFor(List<RowExpr> recipes) {
+        double[] constants = constantsIn(recipes);
+        List<Point> points = new ArrayList<>();
+        for (int group = 0; group < groups.size(); group++) {
+            int own = group;
+            for (GroupPiece piece : groups.get(group).pieces()) {
+                DoubleStream inside = DoubleStream.of(constants)
+                        .flatMap(value -> DoubleStream.of(Math.nextDown(value), value, Math.nextUp(value)))
+                        .filter(value -> value > piece.floor() && value <= piece.high());
+                double lowest = piece.low() == Double.NEGATIVE_INFINITY ? piece.low() : Math.nextUp(piece.floor());
+                DoubleStream.concat(DoubleStream.of(lowest, piece.high()), inside)
+                        .distinct()
+                        .forEach(value -> points.add(new Point(value, own)));
+            }
+        }
+        return points;
+    }
+
+    private static double[] constantsIn(List<RowExpr> recipes) {
+        return DoubleStream.concat(
+                        DoubleStream.of(0, 1),
+                        RowExpr.inputsFirst(recipes).stream()
+                                .flatMapToDouble(step -> step.op() instanceof RowOp.Constant(Matrix row)
+                                        ? DoubleStream.of(row.values())
+                                        : DoubleStream.empty()))
+                .distinct()
+                .toArray();
     }
 
     int bytes() {

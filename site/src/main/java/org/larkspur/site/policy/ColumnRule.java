@@ -1,6 +1,5 @@
 package org.larkspur.site.policy;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,12 +83,12 @@ final class ColumnRule {
                         || mixed.stream().anyMatch(columns -> columns.containsAll(pair)));
     }
 
-    /** Of a table's borrowers. A near copy is none unless cohorts may test it, since nobody can sum by it. */
-    Groupings groupingsOf(Table table) {
+    /** Of a table's borrowers. A near copy is left out unless cohorts may test it, since nobody can sum by it. */
+    Precedence precedenceOf(Table table) {
         DatasetName dataset = table.holding().dataset();
         Table first = firstBeside(dataset);
         Set<StoredColumn> copies = counts.apply(first).nearCopies(first, snapshot, rules);
-        return new Groupings(
+        return new Precedence(
                 segments.columnsBeside(dataset).stream()
                         .filter(column -> !copies.contains(column) || segments.isDeclared(column))
                         .toList(),
@@ -107,18 +106,10 @@ final class ColumnRule {
         return isAmount(column) ? orderOf(column).numbersBefore(column) : ColumnOrder.Earlier.NONE;
     }
 
-    /** Likewise the tests for gaps that a test for the gaps of these columns must not nearly repeat. */
-    ColumnOrder.Earlier gapsBefore(List<StoredColumn> columns) {
-        return columns.stream()
-                .map(column -> orderOf(column).gapsBefore(column))
-                .max(Comparator.comparingInt(earlier -> earlier.recipes().size()))
-                .orElse(ColumnOrder.Earlier.NONE);
-    }
-
     private ColumnOrder orderOf(StoredColumn column) {
         return orders.computeIfAbsent(column.dataset(), dataset -> {
             Table first = firstBeside(dataset);
-            return counts.apply(first).order(first, snapshot, rules);
+            return counts.apply(first).order(first, snapshot);
         });
     }
 

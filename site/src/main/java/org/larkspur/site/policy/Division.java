@@ -48,16 +48,18 @@ record Division(
         long bytes(int partsHeld);
 
         /** How many pairs of {@link ColumnSet}s it is still comparing. */
-        int openPairs();
+        default int openPairs() {
+            return 0;
+        }
 
         /** Stops comparing what these counts show to be identical or disjoint. That changes no judgement. */
-        void narrow(PairCounts counts);
+        default void narrow(PairCounts counts) {}
 
         /** Adds a run of one block's rows. */
         void add(BlockValues block, int[] partOf, long firstRow, int from, int to);
 
         /** Judges the rows that have been added, which begin at this one: those since an earlier version, or all. */
-        void judge(long firstRow);
+        default void judge(long firstRow) {}
 
         /** Ends the count if the rows before this one can change nothing, given that so many parts have rows. */
         boolean endsAt(long row, int partsHeld);

@@ -2,6 +2,7 @@ package org.larkspur.site.policy;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
@@ -35,10 +36,6 @@ record GroupingTests(Splits splits, Snapshot snapshot) {
                 splits.beneath(found.stream().filter(test -> !hasLevels(test)).toList(), snapshot)) {
             if (split instanceof Split.AtEdge(RowExpr variable, double at)) {
                 tests.add(variable.zip(BinaryOp.LESS_OR_EQUAL, RowExpr.constant(at)));
-                if (RecipeColumn.of(variable, 0).storedBeneath().stream()
-                        .anyMatch(column -> column.gapsIn(snapshot) >= SitePolicy.LEAST_THRESHOLD)) {
-                    tests.add(variable.zip(BinaryOp.GREATER, RowExpr.constant(at)));
-                }
             }
         }
         return tests;
@@ -47,6 +44,20 @@ record GroupingTests(Splits splits, Snapshot snapshot) {
     /** Whether one of the tests that {@link #among} gives is of a curve or a ratio. */
     boolean isOfCurve(RowExpr test) {
         return valuesOf(RecipeColumn.of(test, 0)).stream().anyMatch(value -> splits.isCurve(value.recipe()));
+    }
+
+    /** The variable whose certified bins one of those tests may be a union of: a stored column, or a formula at one of its edges. */
+    Optional<RowExpr> binnedVariableOf(RowExpr test) {
+        RecipeColumn step = RecipeColumn.of(test, 0);
+        List<RecipeColumn> values = valuesOf(step);
+        if (values.size() != 1 || step.testsGaps()) {
+            return Optional.empty();
+        }
+        RowExpr variable = values.getFirst().recipe();
+        boolean isEdge =
+                step.is(BinaryOp.LESS_OR_EQUAL) && test.input(0).equals(variable) && splits.hasOwnBins(variable);
+        return Optional.of(variable)
+                .filter(_ -> isEdge || values.getFirst().stored().isPresent());
     }
 
     private boolean isGapsOfCurve(RecipeColumn test) {

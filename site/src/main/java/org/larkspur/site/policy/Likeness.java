@@ -2,7 +2,6 @@ package org.larkspur.site.policy;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 import org.larkspur.algebra.rows.RowExpr;
 
 /**
@@ -40,17 +39,6 @@ final class Likeness {
                 }
             }
             alike.set(i, differing[i] < threshold);
-        }
-    }
-
-    int stillAlike() {
-        return alike.cardinality();
-    }
-
-    /** Stops comparing with those that differ in no row at all, since an exact copy is no near copy. */
-    void drop(Predicate<RowExpr> isCopy) {
-        for (int i = alike.nextSetBit(0); i >= 0; i = alike.nextSetBit(i + 1)) {
-            alike.set(i, !isCopy.test(earlier.get(i)));
         }
     }
 

@@ -13,18 +13,17 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleBiFunction;
 import java.util.stream.Collectors;
-import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.algebra.groups.GroupPiece;
 import org.larkspur.algebra.reference.PlainEvaluator;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.OutcomeRules;
 import org.larkspur.gate.Verdict;
+import org.larkspur.site.policy.CertifiedGroups.Point;
 import org.larkspur.site.store.Snapshot;
 
 /**
@@ -35,9 +34,6 @@ import org.larkspur.site.store.Snapshot;
 final class OutcomeCounts {
     /** An event, a non-event and a missing cell. */
     private static final int KINDS = 3;
-
-    /** A value of a column, and the group that it lies in. */
-    private record Point(double value, int group) {}
 
     /** One cell: the columns of the two sides whose product it sums, and the one other column that they read. */
     private record Cell(int left, int right, Optional<StoredColumn> by) {}
@@ -172,9 +168,8 @@ final class OutcomeCounts {
                 .toList();
         List<RowExpr> sides = sidesOf(fragment);
         List<RowExpr> recipes = Stream.concat(sides.stream(), filters.stream()).toList();
-        double[] constants = constantsIn(recipes);
         Map<Optional<StoredColumn>, List<Point>> points = new HashMap<>();
-        certified.forEach((by, groups) -> points.put(by, pointsOf(groups, constants)));
+        certified.forEach((by, groups) -> points.put(by, groups.pointsFor(recipes)));
         int most = points.values().stream().mapToInt(List::size).max().orElseThrow();
         Map<RowExpr, Matrix> values = valuesOf(
                 recipes,
@@ -182,7 +177,7 @@ final class OutcomeCounts {
                     List<Point> own = points.getOrDefault(Optional.of(column), List.of(new Point(0, 0)));
                     return column.equals(outcome)
                             ? valueOf(outcome, row / most)
-                            : own.get(row % most % own.size()).value;
+                            : own.get(row % most % own.size()).value();
                 },
                 KINDS * most);
 
@@ -205,7 +200,7 @@ final class OutcomeCounts {
                         isTaken = true;
                     }
                 }
-                if (Objects.equals(taken.put(own.get(at).group, isTaken), !isTaken)) {
+                if (Objects.equals(taken.put(own.get(at).group(), isTaken), !isTaken)) {
                     return Optional.empty();
                 }
             }
@@ -221,35 +216,6 @@ final class OutcomeCounts {
                 ? Optional.empty()
                 : Optional.of(site.outcomeRules()
                         .judge(fragment.resultRows(), fragment.resultCols(), counts, !kinds.contains(1)));
-    }
-
-    /** The ends of each piece, and the numbers at and around each constant within it. */
-    private static List<Point> pointsOf(CertifiedGroups certified, double[] constants) {
-        List<Point> points = new ArrayList<>();
-        for (int group = 0; group < certified.groups().size(); group++) {
-            int own = group;
-            for (GroupPiece piece : certified.groups().get(group).pieces()) {
-                DoubleStream inside = DoubleStream.of(constants)
-                        .flatMap(value -> DoubleStream.of(Math.nextDown(value), value, Math.nextUp(value)))
-                        .filter(value -> value > piece.floor() && value <= piece.high());
-                double lowest = piece.low() == Double.NEGATIVE_INFINITY ? piece.low() : Math.nextUp(piece.floor());
-                DoubleStream.concat(DoubleStream.of(lowest, piece.high()), inside)
-                        .distinct()
-                        .forEach(value -> points.add(new Point(value, own)));
-            }
-        }
-        return points;
-    }
-
-    private static double[] constantsIn(List<RowExpr> recipes) {
-        return DoubleStream.concat(
-                        DoubleStream.of(0, 1),
-                        RowExpr.inputsFirst(recipes).stream()
-                                .flatMapToDouble(step -> step.op() instanceof RowOp.Constant(Matrix row)
-                                        ? DoubleStream.of(row.values())
-                                        : DoubleStream.empty()))
-                .distinct()
-                .toArray();
     }
 
     /** On made-up rows. */

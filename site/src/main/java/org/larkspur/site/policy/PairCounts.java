@@ -91,10 +91,6 @@ final class PairCounts {
                 && shared(part, one, one) + shared(part, other, other) == 2 * shared(part, one, other);
     }
 
-    boolean areSame(ColumnSet one, ColumnSet other) {
-        return shared.keySet().stream().allMatch(part -> areSameIn(part, one, other));
-    }
-
     /** Those of a division's parts, which has so many, that have rows and pass a test of these counts. */
     BitSet partsWhere(int count, IntPredicate test) {
         BitSet found = new BitSet();

@@ -10,15 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.rows.Cohort;
-import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PartRules;
 import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.policy.Findings.Kind;
@@ -87,84 +83,24 @@ final class PartCounts {
             PartRules rules,
             int partsHeld) {
         Lineage context = division.lineage();
-        return remembered(sets, set -> THIN.about(set.nameWithin(context), rules.threshold()), open -> {
-            List<PartTally> tallies = open.stream()
-                    .map(set -> new PartTally(set, division, rules, lowestRow.applyAsLong(set)))
-                    .toList();
-            count(division, tallies, partsHeld);
-            return tallies.stream().collect(Collectors.toMap(PartTally::set, PartTally::thin));
-        });
-    }
-
-    Coincidences coincidences(Division division, Groupings groupings, int threshold, int partsHeld) {
-        return new Coincidences(
-                division,
-                groupings,
-                threshold,
-                workspace,
-                tallies -> count(division, tallies, partsHeld),
-                pairsOf(division)::counted);
-    }
-
-    /** Those of the tests that nearly coincide with another column's groups in some part. */
-    Map<RowExpr, Thin> coincidingAmong(
-            Set<RowExpr> tests, Division division, int threshold, Supplier<Coincidences> search) {
-        Function<RowExpr, Question<Optional<Thin>>> ofUnionsOf = questionsOf("unions", division, threshold);
-        return remembered(tests, questionsOf("test", division, threshold), open -> {
-            Coincidences coincidences = search.get();
-            Function<StoredColumn, Optional<Thin>> ofUnions =
-                    column -> findings.read(ofUnionsOf.apply(column.recipe()), () -> coincidences.ofUnions(column));
-            Map<RowExpr, Optional<Thin>> near = coincidences.ofTests(open);
-            near.replaceAll((test, found) ->
-                    found.or(() -> Optional.of(RecipeColumn.of(test, 0).storedBeneath())
-                            .filter(tested -> tested.size() == 1)
-                            .flatMap(tested -> ofUnions.apply(tested.iterator().next()))));
-            return near;
-        });
-    }
-
-    /** Those of the tests of curves and ratios that nearly coincide with their own columns' groups. */
-    Map<RowExpr, Thin> nearTheirOperands(
-            Set<RowExpr> tests, Division division, int threshold, Supplier<Coincidences> search) {
-        return remembered(
-                tests,
-                questionsOf("curve", division, threshold),
-                open -> search.get().ofCurves(open));
-    }
-
-    private Function<RowExpr, Question<Optional<Thin>>> questionsOf(String kind, Division division, int threshold) {
-        Lineage context = Lineage.of(kind).add(division.lineage()).add(declared).build();
-        return recipe -> THIN.about(
-                Lineage.of("coincidence").add(context).add(recipe.lineage()).build(), threshold);
-    }
-
-    /** @param search is given those of which nothing is known. It may leave out any that it has no objection to */
-    private <T> Map<T, Thin> remembered(
-            Set<T> subjects,
-            Function<T, Question<Optional<Thin>>> questionOf,
-            Function<List<T>, Map<T, Optional<Thin>>> search) {
-        Map<T, Thin> thin = new HashMap<>();
-        Map<T, Question<Optional<Thin>>> open = new LinkedHashMap<>();
-        for (T subject : subjects) {
-            Question<Optional<Thin>> question = questionOf.apply(subject);
+        Map<SummedSet, Thin> thin = new HashMap<>();
+        Map<PartTally, Question<Optional<Thin>>> open = new LinkedHashMap<>();
+        for (SummedSet set : sets) {
+            Question<Optional<Thin>> question = THIN.about(set.nameWithin(context), rules.threshold());
             findings.known(question)
                     .ifPresentOrElse(
-                            known -> known.ifPresent(place -> thin.put(subject, place)),
-                            () -> open.put(subject, question));
+                            known -> known.ifPresent(place -> thin.put(set, place)),
+                            () -> open.put(new PartTally(set, division, rules, lowestRow.applyAsLong(set)), question));
         }
-        if (!open.isEmpty()) {
-            workspace.require(ColumnReader.BYTES);
-            Map<T, Optional<Thin>> found = search.apply(List.copyOf(open.keySet()));
-            open.forEach((subject, question) -> {
-                Optional<Thin> own = found.getOrDefault(subject, Optional.empty());
-                findings.keep(question, own);
-                own.ifPresent(place -> thin.put(subject, place));
-            });
-        }
+        count(division, List.copyOf(open.keySet()), partsHeld);
+        open.forEach((tally, question) -> {
+            findings.keep(question, tally.thin());
+            tally.thin().ifPresent(place -> thin.put(tally.set(), place));
+        });
         return thin;
     }
 
-    private void count(Division division, List<? extends Division.Tally> tallies, int partsHeld) {
+    void count(Division division, List<? extends Division.Tally> tallies, int partsHeld) {
         division.count(tallies, partsHeld, workspace, pairsOf(division)::insteadOf);
     }
 
@@ -181,12 +117,12 @@ final class PartCounts {
     }
 
     /** Of the table's borrowers. */
-    ColumnOrder order(Table table, Snapshot snapshot, PartRules rules) {
-        Question<ColumnOrder> question = ORDER.about(declared, rules.threshold());
+    ColumnOrder order(Table table, Snapshot snapshot) {
+        Question<ColumnOrder> question = ORDER.about(declared, 0);
         return findings.known(question).orElseGet(() -> {
             List<StoredColumn> columns = segments.columnsBeside(table.holding().dataset());
             workspace.take((long) ColumnOrder.BYTES_OF_A_COLUMN * columns.size());
-            ColumnOrder order = new ColumnOrder(columns, snapshot, rules.threshold());
+            ColumnOrder order = new ColumnOrder(columns, snapshot);
             findings.keep(question, order);
             return order;
         });

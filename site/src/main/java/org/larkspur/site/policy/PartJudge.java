@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.bounds.Bound;
@@ -213,7 +212,6 @@ final class PartJudge {
             return;
         }
         SummedSets summed = new SummedSets(sum.fragment, sum.rows.others(), snapshot, columns);
-        List<SummedSet> gaps = sum.onlyCounts ? List.of() : summed.gapsBeneath(sum.roots());
         boolean isLong = cannotBeRead(RowExpr.inputsFirst(sum.fragment.roots()));
         for (Division division : sum.divisions) {
             ThinSets.Search search = thinSets.searchIn(division, sum.fragment instanceof Fragment.Moments);
@@ -227,7 +225,6 @@ final class PartJudge {
                 }
             };
             summed.forEachBehind(!sum.isDivided(), workspace, add);
-            gaps.forEach(add);
             tails.forEach(add);
             sum.sets.put(division, search);
         }
@@ -261,23 +258,14 @@ final class PartJudge {
                             .add(sum));
         });
         byDivision.forEach((division, sums) -> {
-            PartCounts known = site.countsOf(division.table());
-            int threshold = site.rules().threshold();
-            Supplier<Coincidences> search = () -> known.coincidences(
-                    division,
-                    columns.groupingsOf(division.table()),
-                    threshold,
-                    site.divisions().partsHeldIn(division));
+            PairRule rule = new PairRule(site, division, grouping);
             Function<Sum, Stream<RowExpr>> ofCurves = sum ->
                     // The library looks for a curve's zeros beside other columns, and sums nothing by them.
                     tests.get(sum).stream().filter(test -> !GateProbe.is(sum.fragment) && grouping.isOfCurve(test));
-            Map<RowExpr, Thin> near = known.coincidingAmong(
-                    sums.stream().flatMap(sum -> tests.get(sum).stream()).collect(Collectors.toSet()),
-                    division,
-                    threshold,
-                    search);
-            Map<RowExpr, Thin> nearOperands = known.nearTheirOperands(
-                    sums.stream().flatMap(ofCurves).collect(Collectors.toSet()), division, threshold, search);
+            Map<RowExpr, Thin> near = rule.refusedAmong(
+                    sums.stream().flatMap(sum -> tests.get(sum).stream()).collect(Collectors.toSet()), false);
+            Map<RowExpr, Thin> nearOperands =
+                    rule.refusedAmong(sums.stream().flatMap(ofCurves).collect(Collectors.toSet()), true);
             for (Sum sum : sums) {
                 refuseAmong(tests.get(sum).stream(), near, division, sum);
                 refuseAmong(ofCurves.apply(sum), nearOperands, division, sum);

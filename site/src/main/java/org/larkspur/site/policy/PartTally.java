@@ -31,9 +31,6 @@ final class PartTally implements Division.Tally {
     private boolean meetsCohort;
     private final BitSet partsWithRows = new BitSet();
 
-    /** Null until it has been {@linkplain #narrow narrowed}. */
-    private PairCounts pairs;
-
     /** The only parts that can have rows to count, if that is known. */
     private Optional<BitSet> possibleParts = Optional.empty();
 
@@ -77,18 +74,11 @@ final class PartTally implements Division.Tally {
 
     @Override
     public int openPairs() {
-        return summedGaps().isPresent()
-                ? likenesses.values().stream()
-                        .mapToInt(Likeness::stillAlike)
-                        .max()
-                        .orElse(0)
-                : pair().size() / 2;
+        return pair().size() / 2;
     }
 
     @Override
     public void narrow(PairCounts known) {
-        pairs = known;
-        likenesses.forEach(this::dropCopies);
         List<ColumnSet> pair = pair();
         if (pair.isEmpty() || !known.hasAll(pair.getFirst(), pair.getLast())) {
             return;
@@ -114,24 +104,7 @@ final class PartTally implements Division.Tally {
         List<ColumnSet> sets = Stream.concat(set.nonZero().stream(), set.summed().stream())
                 .flatMap(recipe -> ColumnSet.of(recipe).stream())
                 .toList();
-        return set.zero().isEmpty()
-                        && summedGaps().isEmpty()
-                        && sets.size() == 2
-                        && set.recipes().count() == 2
-                ? sets
-                : List.of();
-    }
-
-    private Optional<ColumnSet> summedGaps() {
-        return set.summed().flatMap(ColumnSet::of).filter(ColumnSet::isGaps);
-    }
-
-    private void dropCopies(int part, Likeness likeness) {
-        summedGaps()
-                .filter(_ -> pairs != null)
-                .ifPresent(gaps -> likeness.drop(earlier -> ColumnSet.of(earlier)
-                        .filter(other -> other.isGaps() && pairs.areSameIn(part, gaps, other))
-                        .isPresent()));
+        return set.zero().isEmpty() && sets.size() == 2 && set.recipes().count() == 2 ? sets : List.of();
     }
 
     private boolean hasFilled(BitSet possible) {
@@ -223,11 +196,7 @@ final class PartTally implements Division.Tally {
                 .forEach(row ->
                         byPart.computeIfAbsent(partOf[row], _ -> new BitSet()).set(row));
         byPart.forEach((part, rows) -> likenesses
-                .computeIfAbsent(part, _ -> {
-                    Likeness likeness = new Likeness(set.earlier().recipes(), rules.threshold());
-                    dropCopies(part, likeness);
-                    return likeness;
-                })
+                .computeIfAbsent(part, _ -> new Likeness(set.earlier().recipes(), rules.threshold()))
                 .add(summed, block, rows));
     }
 

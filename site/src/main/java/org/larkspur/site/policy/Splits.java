@@ -57,6 +57,11 @@ final class Splits {
                 && StoredColumn.of(variable).isEmpty();
     }
 
+    /** A curve has those of its base. */
+    boolean hasOwnBins(RowExpr variable) {
+        return isNamed(variable) && !bases.containsKey(variable);
+    }
+
     List<Split> beneath(List<RecipeColumn> roots, Snapshot snapshot) {
         List<Split> found = new ArrayList<>();
         var _ = RecipeColumn.beneath(roots, step -> {

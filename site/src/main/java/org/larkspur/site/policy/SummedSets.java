@@ -110,21 +110,6 @@ final class SummedSets {
         }
     }
 
-    /** The tests for gaps among these, each of which must not nearly repeat the gaps of an earlier column. */
-    List<SummedSet> gapsBeneath(List<RecipeColumn> roots) {
-        return RecipeColumn.beneath(roots, column -> isTest(column) || isFilled(column)).stream()
-                .filter(this::isTest)
-                .map(test -> SummedSet.ALL.summing(
-                        test.recipe(),
-                        PartRules.Term.COLUMN,
-                        columns.gapsBefore(test.logic().stream()
-                                .filter(RecipeColumn::testsGaps)
-                                .flatMap(step -> step.storedBeneath().stream())
-                                .toList())))
-                .filter(set -> !set.earlier().isEmpty())
-                .toList();
-    }
-
     /** Those that the roots are made of, a column whose gaps are filled among them. */
     List<RecipeColumn> testsAndColumnsBeneath(List<RecipeColumn> roots) {
         return RecipeColumn.beneath(roots, column -> isTest(column) || isFilled(column)).stream()

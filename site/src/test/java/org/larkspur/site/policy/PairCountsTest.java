@@ -9,16 +9,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
-import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -26,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
@@ -107,11 +103,12 @@ class PairCountsTest {
                 .forEach(cell -> values[cell] = Double.NaN);
         values[2 * cols - 1] = Double.NaN;
         site = new WatchedSite(root, new Matrix(rows, cols, values), "");
-        assertThat(site.ask(incomeByGapsOf(IntStream.range(1, 30)))).isInstanceOf(Cleared.class);
+        assertThat(site.ask(incomeByGapsOf(IntStream.concat(IntStream.range(1, 29), IntStream.of(39)))))
+                .isInstanceOf(Cleared.class);
         AtomicInteger oldest = new AtomicInteger(Integer.MAX_VALUE);
         site.onRead = block -> oldest.accumulateAndGet(block, Math::min);
 
-        assertThat(site.ask(incomeByGapsOf(IntStream.range(30, 40)))).isInstanceOf(Cleared.class);
+        assertThat(site.ask(incomeByGapsOf(IntStream.range(29, 39)))).isInstanceOf(Cleared.class);
         assertThat(oldest.get()).isGreaterThan(25);
 
         assertThat(site.ask(incomeByGapsOf(IntStream.of(40))).answer()).isEqualTo(Refusal.NEAR_COPY);
@@ -135,37 +132,6 @@ class PairCountsTest {
         assertThat(site.ask(incomeByGapsOf(IntStream.range(20, 38))).answer()).isEqualTo(Refusal.NEAR_COPY);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
-    void theNewestRowsClearNoPairThatIsNear(int seed) throws IOException {
-        open(new Random(seed));
-        Division division = divisionOf(seed % 2 == 0, seed % 3 == 0 ? Set.of(2500L) : Set.of());
-        Groupings groupings =
-                new Groupings(columns, site.snapshot, site.approvals.segmentsOf(site.snapshot.holdings()));
-        List<Grouping> all = columns.stream().map(groupings::of).toList();
-        BitSet parts = new BitSet();
-        parts.set(0, division.parts().equals(Parts.ONE) ? 1 : 3);
-        Map<RowExpr, BitSet> tests = new HashMap<>();
-        for (StoredColumn column : columns) {
-            tests.put(column.recipe().map(UnaryOp.IS_NAN), parts);
-            DoubleStream.of(0, 17, 300, 4500)
-                    .forEach(edge ->
-                            tests.put(column.recipe().zip(BinaryOp.LESS_OR_EQUAL, RowExpr.constant(edge)), parts));
-        }
-
-        Map<RowExpr, List<Grouping>> left = NewestRows.leftOf(tests, _ -> all, division, THRESHOLD, workspace);
-
-        int[] near = new int[1];
-        left.forEach((test, open) -> all.forEach(other -> {
-            OverlapTally overlap = new OverlapTally(test, other, parts, THRESHOLD);
-            division.count(List.of(overlap), parts.cardinality(), workspace, _ -> Optional.empty());
-            assertThat(overlap.near().isEmpty() || open.contains(other)).isTrue();
-            near[0] += overlap.near().isEmpty() ? 0 : 1;
-        }));
-        assertThat(near[0]).isPositive();
-        assertThat(left.values().stream().mapToInt(List::size).sum()).isLessThan(tests.size() * all.size() * 9 / 10);
-    }
-
     private Fragment incomeByGapsOf(IntStream gapped) {
         return new Fragment.Cross(
                 Cohort.allOf(LOANS), site.loans.select(gapped.toArray()).map(UnaryOp.IS_NAN), site.loans.select(0));
@@ -174,16 +140,15 @@ class PairCountsTest {
     /** Of every pair of columns, in each way that the counts may cut short. Each is counted alone. */
     private List<Optional<Thin>> judgements(Division division, Optional<PairCounts> counts) {
         PartRules rules = new PartRules(THRESHOLD);
-        ColumnOrder order = new ColumnOrder(columns, site.snapshot, THRESHOLD);
-        Groupings groupings =
-                new Groupings(columns, site.snapshot, site.approvals.segmentsOf(site.snapshot.holdings()));
+        ColumnOrder order = new ColumnOrder(columns, site.snapshot);
         BitSet parts = new BitSet();
         parts.set(0, division.parts().equals(Parts.ONE) ? 1 : 3);
         List<Optional<Thin>> found = new ArrayList<>();
         for (StoredColumn one : columns) {
             RowExpr gaps = one.recipe().map(UnaryOp.IS_NAN);
             List<SummedSet> sets = new ArrayList<>();
-            sets.add(SummedSet.ALL.summing(gaps, PartRules.Term.COLUMN, order.gapsBefore(one)));
+            BinTally.Census census = new BinTally.Census(Binning.by(gaps, 2));
+            division.count(List.of(census), parts.cardinality(), workspace, _ -> counts);
             for (StoredColumn other :
                     columns.stream().filter(other -> !other.equals(one)).toList()) {
                 sets.add(SummedSet.where(Set.of(one.recipe(), other.recipe())));
@@ -191,9 +156,10 @@ class PairCountsTest {
                     sets.add(SummedSet.where(Set.of(selecting))
                             .summing(other.recipe(), PartRules.Term.COLUMN, order.numbersBefore(other)));
                 }
-                OverlapTally overlap = new OverlapTally(gaps, groupings.of(other), parts, THRESHOLD);
+                BinTally overlap =
+                        new BinTally(census, Binning.by(other.recipe().map(UnaryOp.IS_NAN), 2), THRESHOLD);
                 division.count(List.of(overlap), parts.cardinality(), workspace, _ -> counts);
-                found.add(overlap.near());
+                found.add(overlap.parted().values().stream().findFirst());
             }
             for (SummedSet set : sets) {
                 PartTally tally = new PartTally(set, division, rules, 0);
