@@ -6,7 +6,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.gate.Rules;
 import org.larkspur.site.store.Snapshot;
 
-/** Remembers the sums that the {@link PartRule} has admitted, by their {@link ScoreShape}. A fit's later iterations cost a lookup each. */
+/** Remembers the sums that the {@link PartRule} has admitted, by their {@link SumShape}. A fit's later iterations cost a lookup each. */
 final class Admissions {
     private static final Findings.Kind<Ruling.Admitted> ADMITTED = new Findings.Kind<>(
             "admitted", own -> (own.left().size() + own.right().size()) / Byte.SIZE);
@@ -14,9 +14,11 @@ final class Admissions {
     private final PolicyChecks checks;
     private final Snapshot snapshot;
     private final Lineage terms;
+    private final boolean isProcedure;
 
     /** @param call names all else that a ruling depends on, such as a procedure's arguments */
-    Admissions(PolicyChecks checks, Snapshot snapshot, Segments segments, String call, Rules rules) {
+    Admissions(PolicyChecks checks, Snapshot snapshot, Segments segments, String call, boolean isProcedure, Rules rules) {
+        this.isProcedure = isProcedure;
         this.checks = checks;
         this.snapshot = snapshot;
         this.terms = Lineage.of("terms")
@@ -43,6 +45,6 @@ final class Admissions {
 
     private Findings.Question<Ruling.Admitted> questionOf(Fragment sum) {
         return ADMITTED.about(
-                Lineage.of("sum").add(terms).add(ScoreShape.of(sum)).build(), 0);
+                Lineage.of("sum").add(terms).add(SumShape.of(sum, isProcedure)).build(), 0);
     }
 }

@@ -114,7 +114,7 @@ final class StepChecks {
     private CompletableFuture<?> checkAgainst(Snapshot rows) {
         String kindOfStep =
                 step.isOfExchange() + (isApprovedScript() ? "" : step.script().name());
-        Admissions known = new Admissions(checks, rows, segments, kindOfStep, rulesOf(rows));
+        Admissions known = new Admissions(checks, rows, segments, kindOfStep, !isApprovedScript(), rulesOf(rows));
         SortedMap<Integer, Fragment> open = new TreeMap<>();
         judged.forEach((i, fragment) -> {
             boolean concerns = rows.version().equals(step.snapshot().version())

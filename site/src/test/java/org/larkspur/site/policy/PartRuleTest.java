@@ -122,6 +122,21 @@ class PartRuleTest {
     }
 
     @Test
+    void aSumVouchesForOneWithOtherShiftsOnlyIfItsPiecesStillMeet() throws IOException {
+        add(0, 3000);
+        open(50, "\"short\": [1]");
+        RowExpr debt = site.column("debt");
+        RowExpr isLow = site.test("debt", BinaryOp.LESS, 10);
+        DoubleFunction<RowExpr> raisedTo = floor -> isLow.choose(RowExpr.constant(floor), debt);
+        DoubleFunction<RowExpr> scaled = scale -> isLow.zip(BinaryOp.MULTIPLY, RowExpr.constant(scale)).zip(BinaryOp.ADD, debt);
+
+        assertCleared(site.sum(raisedTo.apply(10), isLong()));
+        assertRefused(site.sum(raisedTo.apply(7), isLong()), Refusal.FEW_ROWS_IN_SEGMENT);
+        assertCleared(site.sum(scaled.apply(0), isLong()));
+        assertRefused(site.sum(scaled.apply(3), isLong()), Refusal.FEW_ROWS_IN_SEGMENT);
+    }
+
+    @Test
     void aCountThatWasToConfirmABoundLeavesOnlyIfItDoes() throws IOException {
         add(0, 3000);
         open(50, "\"short\": [1]");
