@@ -17,7 +17,8 @@ final class Admissions {
     private final boolean isProcedure;
 
     /** @param call names all else that a ruling depends on, such as a procedure's arguments */
-    Admissions(PolicyChecks checks, Snapshot snapshot, Segments segments, String call, boolean isProcedure, Rules rules) {
+    Admissions(
+            PolicyChecks checks, Snapshot snapshot, Segments segments, String call, boolean isProcedure, Rules rules) {
         this.isProcedure = isProcedure;
         this.checks = checks;
         this.snapshot = snapshot;

@@ -27,7 +27,7 @@ final class PairRule {
     /** With its bin of each row of a block. */
     private static final int BYTES_OF_A_RIVAL = 12 << 10;
 
-    private static final int PAIRS_AT_ONCE = 4096;
+    private static final int PAIRS_AT_ONCE = 8192;
     private static final Findings.Kind<Map<Neighbours, Thin>> PARTED =
             new Findings.Kind<>("parted bins", own -> 128L * own.size());
 
@@ -95,6 +95,7 @@ final class PairRule {
     private Map<Binning, Map<Neighbours, Thin>> compare(List<Binning> open, boolean againstOperands) {
         Precedence order = site.columns().precedenceOf(division.table());
         Map<Binning, Map<Neighbours, Thin>> parted = new HashMap<>();
+        Map<Precedence.Entry, Optional<Binning>> ofEntries = new HashMap<>();
         int columns = site.segments()
                 .columnsBeside(division.table().holding().dataset())
                 .size();
@@ -108,7 +109,9 @@ final class PairRule {
                         own,
                         (againstOperands
                                         ? operandsOf(read)
-                                        : order.before(read).stream().flatMap(this::binningOf))
+                                        : order.before(read).stream()
+                                                .flatMap(entry ->
+                                                        ofEntries.computeIfAbsent(entry, this::binningOf).stream()))
                                 .toList());
             }
             if (site.certificates().missing().isEmpty()) {
@@ -164,16 +167,16 @@ final class PairRule {
     }
 
     /** A cohort may take the rows that lie on a declared cut, or leave them. */
-    private Stream<Binning> binningOf(Precedence.Entry entry) {
+    private Optional<Binning> binningOf(Precedence.Entry entry) {
         if (entry.cuts().isEmpty()) {
-            return binningOf(entry.column().recipe()).stream();
+            return binningOf(entry.column().recipe());
         }
         Parts segments = Parts.of(
                 entry.column(),
                 entry.cuts().stream()
                         .flatMap(cut -> Stream.of(cut, Math.nextUp(cut)))
                         .toList());
-        return Stream.of(Binning.by(segments.asRecipe(), (int) segments.count()));
+        return Optional.of(Binning.by(segments.asRecipe(), (int) segments.count()));
     }
 
     private Optional<Binning> binningOf(RowExpr variable) {

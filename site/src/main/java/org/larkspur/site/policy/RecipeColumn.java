@@ -1,6 +1,7 @@
 package org.larkspur.site.policy;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -56,7 +57,7 @@ record RecipeColumn(RowExpr step, int index) {
     }
 
     boolean testsGaps() {
-        return step.op().equals(new RowOp.Unary(UnaryOp.IS_NAN));
+        return step.op() instanceof RowOp.Unary(UnaryOp function) && function == UnaryOp.IS_NAN;
     }
 
     /** The steps of a test, down to the values that it compares. */
@@ -65,6 +66,9 @@ record RecipeColumn(RowExpr step, int index) {
     }
 
     Set<StoredColumn> storedBeneath() {
+        if (step.op() instanceof RowOp.Source) {
+            return Set.of(stored().orElseThrow());
+        }
         return beneath(List.of(this), _ -> false).stream()
                 .flatMap(column -> column.stored().stream())
                 .collect(Collectors.toSet());
@@ -77,9 +81,12 @@ record RecipeColumn(RowExpr step, int index) {
             case RowOp.Fold _ -> columnsOfInput(_ -> true);
             case RowOp.HeldBy _, RowOp.RandomFold _ -> List.of();
             default -> {
-                List<RecipeColumn> all =
-                        step.inputs().stream().map(input -> of(input, index)).toList();
-                yield is(BinaryOp.MULTIPLY) && all.stream().anyMatch(RecipeColumn::isZero) ? List.of() : all;
+                List<RecipeColumn> all = new ArrayList<>(step.inputs().size());
+                step.inputs().forEach(input -> all.add(of(input, index)));
+                yield is(BinaryOp.MULTIPLY)
+                                && (all.getFirst().isZero() || all.getLast().isZero())
+                        ? List.of()
+                        : all;
             }
         };
     }
@@ -91,7 +98,11 @@ record RecipeColumn(RowExpr step, int index) {
         while (!open.isEmpty()) {
             RecipeColumn next = open.pop();
             if (!ends.test(next)) {
-                next.inputs().stream().filter(found::add).forEach(open::push);
+                for (RecipeColumn input : next.inputs()) {
+                    if (found.add(input)) {
+                        open.push(input);
+                    }
+                }
             }
         }
         return found;

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
@@ -23,11 +22,16 @@ final class Scales {
     private record Scale(double least, double most) {
         static final Scale NONE = new Scale(0, 0);
 
-        static Scale of(DoubleStream sizes) {
-            var found = sizes.filter(size -> size != 0 && Double.isFinite(size))
-                    .map(Math::getExponent)
-                    .summaryStatistics();
-            return found.getCount() == 0 ? NONE : new Scale(found.getMin(), found.getMax());
+        static Scale of(double[] sizes) {
+            int least = Integer.MAX_VALUE;
+            int most = Integer.MIN_VALUE;
+            for (double size : sizes) {
+                if (size != 0 && Double.isFinite(size)) {
+                    least = Math.min(least, Math.getExponent(size));
+                    most = Math.max(most, Math.getExponent(size));
+                }
+            }
+            return least > most ? NONE : new Scale(least, most);
         }
 
         boolean isExtreme() {
@@ -68,13 +72,14 @@ final class Scales {
     private static Scale scaleOf(RowExpr step, Map<RowExpr, Scale> scales) {
         List<Scale> inputs = step.inputs().stream().map(scales::get).toList();
         return switch (step.op()) {
-            case RowOp.Constant(Matrix row) -> Scale.of(DoubleStream.of(row.values()));
-            case RowOp.Product(Matrix factor) ->
-                inputs.getFirst()
-                        .times(Scale.of(IntStream.range(0, factor.cols())
-                                .mapToDouble(col -> IntStream.range(0, factor.rows())
-                                        .mapToDouble(row -> Math.abs(factor.get(row, col)))
-                                        .sum())));
+            case RowOp.Constant(Matrix row) -> Scale.of(row.values());
+            case RowOp.Product(Matrix factor) -> {
+                double[] sizes = new double[factor.cols()];
+                for (int cell = 0; cell < factor.values().length; cell++) {
+                    sizes[cell % sizes.length] += Math.abs(factor.values()[cell]);
+                }
+                yield inputs.getFirst().times(Scale.of(sizes));
+            }
             case RowOp.Binary(BinaryOp function)
             when function == BinaryOp.MULTIPLY -> inputs.getFirst().times(inputs.getLast());
             case RowOp.Binary(BinaryOp function)

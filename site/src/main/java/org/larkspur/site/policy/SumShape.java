@@ -21,7 +21,8 @@ final class SumShape {
     /** @param isProcedure its constants then count too, since a clip's limit is an edge */
     static Lineage of(Fragment fragment, boolean isProcedure) {
         Fragment sum = fragment instanceof Fragment.KeptGramProduct product ? product.asCross() : fragment;
-        Set<RowExpr> tested = RecipeOutlines.testedIn(sum.operands(), sum.cohort().filters());
+        Set<RowExpr> tested =
+                RecipeOutlines.testedIn(sum.operands(), sum.cohort().filters());
         Map<RowExpr, Lineage> shapes = new HashMap<>();
         for (RowExpr step : RowExpr.inputsFirst(sum.operands(), tested::contains)) {
             Lineage.Builder shape = Lineage.of("shape");
@@ -29,18 +30,23 @@ final class SumShape {
                 case RowOp.Product(Matrix factor) -> addKinds(factor, false, shape.add("product"));
                 case RowOp.Constant(Matrix row) when !isProcedure -> addKinds(row, true, shape.add("constant"));
                 case RowOp.Select(int[] columns) -> shape.add("select").add(columns);
-                case RowOp.Unary _, RowOp.Binary _, RowOp.Choose _, RowOp.Concat _, RowOp.Fold _ -> shape.add(step.op().toString());
+                case RowOp.Unary _, RowOp.Binary _, RowOp.Choose _, RowOp.Concat _, RowOp.Fold _ ->
+                    shape.add(step.op().toString());
                 default -> shape.add(step.lineage());
             }
             step.inputs().forEach(input -> shape.add(shapes.getOrDefault(input, input.lineage())));
             shapes.put(step, shape.build());
         }
-        Lineage.Builder name = Lineage.of(fragment.getClass().getName()).add(sum.cohort().lineage());
+        Lineage.Builder name =
+                Lineage.of(fragment.getClass().getName()).add(sum.cohort().lineage());
         List<RowExpr> operands = sum.operands();
         operands.forEach(operand -> name.add(shapes.getOrDefault(operand, operand.lineage())));
         if (!isProcedure && !tested.isEmpty()) {
             // Whether the pieces beside a comparison meet depends on their constants.
-            Exemptions.jointsIn(operands).stream().map(RowExpr::lineage).sorted().forEach(name::add);
+            Exemptions.jointsIn(operands).stream()
+                    .map(RowExpr::lineage)
+                    .sorted()
+                    .forEach(name::add);
         }
         return name.build();
     }

@@ -371,8 +371,9 @@ final class SummedSets {
         return inputs.getFirst().testsGaps()
                 && inputs.getFirst().inputs().contains(inputs.getLast())
                 && inputs.get(1).step().op() instanceof RowOp.Constant
-                && RecipeColumn.beneath(List.of(inputs.getLast()), this::isTest).stream()
-                        .noneMatch(this::isTest);
+                && (isStored(inputs.getLast())
+                        || RecipeColumn.beneath(List.of(inputs.getLast()), this::isTest).stream()
+                                .noneMatch(this::isTest));
     }
 
     private static boolean isStored(RecipeColumn column) {

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.bounds.Bound;
@@ -26,11 +27,18 @@ final class Ties {
 
     /** One for each step at which a rounded value meets a jump. */
     static List<Probe> probesFor(Fragment fragment) {
-        List<RowExpr> steps = RowExpr.inputsFirst(fragment.roots());
-        if (steps.stream().noneMatch(Ties::jumps) || Bound.countedBy(fragment).isPresent()) {
+        List<RowExpr> tests = RowExpr.inputsFirst(fragment.roots()).stream()
+                .filter(Ties::jumps)
+                .toList();
+        List<RowExpr> steps = RowExpr.inputsFirst(Stream.concat(tests.stream(), fragment.cohort().filters().stream())
+                .toList());
+        if (tests.isEmpty() || Bound.countedBy(fragment).isPresent()) {
             return List.of();
         }
         Map<RowExpr, RowExpr> some = rounded(steps, ONE_WAY);
+        if (tests.stream().allMatch(test -> test.equals(some.getOrDefault(test, test)))) {
+            return List.of();
+        }
         Map<RowExpr, RowExpr> others = rounded(steps, ONE_WAY.mirrored());
         Set<RowExpr> joints = Exemptions.jointsIn(fragment.operands());
         Cohort certain = new Cohort(

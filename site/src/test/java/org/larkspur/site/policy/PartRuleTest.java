@@ -128,7 +128,8 @@ class PartRuleTest {
         RowExpr debt = site.column("debt");
         RowExpr isLow = site.test("debt", BinaryOp.LESS, 10);
         DoubleFunction<RowExpr> raisedTo = floor -> isLow.choose(RowExpr.constant(floor), debt);
-        DoubleFunction<RowExpr> scaled = scale -> isLow.zip(BinaryOp.MULTIPLY, RowExpr.constant(scale)).zip(BinaryOp.ADD, debt);
+        DoubleFunction<RowExpr> scaled =
+                scale -> isLow.zip(BinaryOp.MULTIPLY, RowExpr.constant(scale)).zip(BinaryOp.ADD, debt);
 
         assertCleared(site.sum(raisedTo.apply(10), isLong()));
         assertRefused(site.sum(raisedTo.apply(7), isLong()), Refusal.FEW_ROWS_IN_SEGMENT);
