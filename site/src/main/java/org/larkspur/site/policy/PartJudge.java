@@ -54,6 +54,7 @@ final class PartJudge {
 
         private final boolean onlyCounts;
         private final List<Objection> objections = new ArrayList<>();
+        private final List<Runnable> tooNear = new ArrayList<>();
         private final Map<Division, ThinSets.Search> sets = new LinkedHashMap<>();
 
         Sum(Fragment fragment, Purpose purpose) {
@@ -124,11 +125,15 @@ final class PartJudge {
         open.removeIf(sum -> GateProbe.reachOf(sum.fragment).equals(Optional.of(GateProbe.Reach.SITE)));
         check(open, this::needsCertifiedGroups);
         if (site.certificates().missing().isEmpty()) {
+            // It may need more groups or memory, and all would then begin again. So it runs before the sets are read,
+            // and objects after.
+            findTestsTooNear(open);
+        }
+        if (site.certificates().missing().isEmpty()) {
             check(open, this::addSets);
             check(open, this::needsEnoughInEachSet);
-            needTestsApart(open);
+            open.forEach(sum -> sum.tooNear.forEach(Runnable::run));
         }
-
         places.forEach(place -> LOG.info("A sum is refused, since it would single out a few of {}", place));
         places.clear();
         return sums.stream().map(sum -> sum.objections).toList();
@@ -243,7 +248,7 @@ final class PartJudge {
     }
 
     /** The tests of all the sums are compared together, since each comparison reads all the other columns. */
-    private void needTestsApart(List<Sum> open) {
+    private void findTestsTooNear(List<Sum> open) {
         Map<Sum, Set<RowExpr>> tests = new HashMap<>();
         Map<Division, List<Sum>> byDivision = new LinkedHashMap<>();
         check(open, sum -> {
@@ -275,7 +280,8 @@ final class PartJudge {
 
     private static void refuseAmong(Stream<RowExpr> tests, Map<RowExpr, Thin> near, Division division, Sum sum) {
         tests.filter(near::containsKey)
-                .forEach(test -> sum.refuse(Stream.of(test), division, near.get(test), Refusal.NEAR_COPY));
+                .forEach(test -> sum.tooNear.add(
+                        () -> sum.refuse(Stream.of(test), division, near.get(test), Refusal.NEAR_COPY)));
     }
 
     /** Those by which it sums or counts other columns. */

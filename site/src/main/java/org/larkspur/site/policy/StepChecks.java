@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -186,9 +187,18 @@ final class StepChecks {
                 found.put(i, Ruling.refusing(denial.refusal));
             }
         });
-        Iterator<Ruling> ofSums = SumRulings.on(List.copyOf(sums.values()), judge, !step.isOfExchange())
+        // The perturbed runs ask for one shape several times.
+        Collection<List<Integer>> alike = sums.keySet().stream()
+                .collect(Collectors.groupingBy(
+                        i -> SumShape.of(sums.get(i), !isApprovedScript()), LinkedHashMap::new, Collectors.toList()))
+                .values();
+        Iterator<Ruling> ofSums = SumRulings.on(
+                        alike.stream().map(same -> sums.get(same.getFirst())).toList(), judge, !step.isOfExchange())
                 .iterator();
-        sums.keySet().forEach(i -> found.put(i, ofSums.next()));
+        for (List<Integer> same : alike) {
+            Ruling ruling = ofSums.next();
+            same.forEach(i -> found.put(i, ruling));
+        }
         return found;
     }
 
