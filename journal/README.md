@@ -1063,3 +1063,5 @@ One entry for each bug, under its id.
 - [7300](7300-runs-are-compared-by-place.md) The runs' aggregates are compared by their place in the script
 - [7400](7400-one-fill-and-nested-levels.md) One fill for all lenders, and levels that nest between cohorts
 - [7200](7200-K19-fit-the-remainder.md) K19: fit the remainder, and guess nothing
+- [7401](7401-one-rule-for-two-columns-bins.md) One rule for two columns' bins
+- [7402](7402-a-shape-is-judged-once.md) A sum's shape is judged once
