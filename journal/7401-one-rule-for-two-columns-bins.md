@@ -36,7 +36,7 @@ Two columns' gaps that differ in more rows than half the smaller set now pass, a
 
 ## What was not reached
 
-`site.policy` lost about 250 lines of 10,100, against an aim of 4,000. The detectors were 1,000 lines, and the rule needs 750. The backward reader stays, since sets of rows need it too.
+`site.policy` lost 330 lines of 10,200, against an aim of 4,000. The detectors were 1,107 lines, and the rule needs 777. The backward reader stays, since sets of rows need it too.
 What else is there: some 2,700 lines are no part of the rule, 2,300 certify groups and count outcomes, and 1,000 divide rows into parts.
 The rest judges what a table of bins cannot see: an amount that is constant, or another's, in all but one row of a set, proportions, rare pairs, and three declared columns at once. Each is pinned by a test of a real leak.
 
