@@ -1065,3 +1065,5 @@ One entry for each bug, under its id.
 - [7200](7200-K19-fit-the-remainder.md) K19: fit the remainder, and guess nothing
 - [7601](7601-an-outage-costs-its-own-length.md) An outage costs its own length
 - [7602](7602-a-step-that-is-asked-again.md) A step that is asked again
+- [7401](7401-one-rule-for-two-columns-bins.md) One rule for two columns' bins
+- [7402](7402-a-shape-is-judged-once.md) A sum's shape is judged once
