@@ -1,5 +1,6 @@
 package org.larkspur.planner;
 
+import org.larkspur.algebra.id.DatasetName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -148,6 +149,10 @@ public final class PlannedRun {
     }
 
     /** The plan that it follows at present. It changes when the data decides a size. */
+    public long rowsOf(DatasetName dataset) {
+        return lowering.groups().of(dataset).rows();
+    }
+
     public Plan plan() {
         return replanner.plan();
     }

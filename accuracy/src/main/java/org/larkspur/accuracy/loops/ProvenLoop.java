@@ -1,5 +1,7 @@
 package org.larkspur.accuracy.loops;
 
+import org.larkspur.accuracy.tables.OwnTables;
+import org.larkspur.accuracy.AccuracyCheck;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -60,14 +62,14 @@ public final class ProvenLoop {
         record GivenUp(String reason) implements Outcome {}
     }
 
-    private ProvenLoop(Planner planner, Plan plan, ReplySource source, double tolerance) throws InterruptedException {
+    private ProvenLoop(Planner planner, Plan plan, ReplySource source, OwnTables tables, double tolerance) throws InterruptedException {
         this.planner = planner;
         this.plan = plan;
         this.source = source;
         this.tolerance = tolerance;
         this.traced = TracedLoop.of(planner, plan, source);
         this.others = MeasuredAggregates.of(
-                        rounding -> planner.start(plan, rounding, traced.beside(rounding)), source, tolerance)
+                        rounding -> planner.start(plan, rounding, traced.beside(rounding)), source, tables, tolerance)
                 .orElseThrow(() -> new Unproved(ProvenRun.OTHERS_IN_DOUBT));
         this.sites = new LoopSites(traced.questions(), source);
         long width = traced.start().rows();
@@ -97,8 +99,18 @@ public final class ProvenLoop {
     /** It fails only if the job is cancelled or has lost a site. Any other failure is left for the stepped script to meet. */
     public static Outcome run(Planner planner, Plan plan, ReplySource source, double tolerance)
             throws InterruptedException {
+        // The errors of sums that stand in are meant to be too large, which must not cost a loop its proof.
+        OwnTables shared = AccuracyCheck.standIns();
+        Outcome outcome = tried(planner, plan, source, shared, tolerance);
+        return outcome instanceof Outcome.GivenUp && shared.haveStoodIn()
+                ? tried(planner, plan, source, OwnTables.none(), tolerance)
+                : outcome;
+    }
+
+    private static Outcome tried(Planner planner, Plan plan, ReplySource source, OwnTables tables, double tolerance)
+            throws InterruptedException {
         try {
-            return new ProvenLoop(planner, plan, source, tolerance).guessAndProve();
+            return new ProvenLoop(planner, plan, source, tables, tolerance).guessAndProve();
         } catch (Unproved unproved) {
             return new Outcome.GivenUp(unproved.getMessage());
         } catch (LarkspurException failure) {

@@ -15,10 +15,11 @@ import org.larkspur.algebra.rows.RowExpr;
  * @param absolute what its fill, its limits and its shift have moved by
  * @param relative a share of the cell before its shift, for a library function's rounding and for the move of the scale
  * @param shift the column's, in the units of its cells
+ * @param isRounded whether its curve ends in a library function
  */
-record CellErrors(double absolute, double relative, double shift) {
+record CellErrors(double absolute, double relative, double shift, boolean isRounded) {
     /** {@link TableErrors} draws one to two times this, which is about what {@link Perturbation} gives a function's result. */
-    private static final double ROUNDING = 2 * Math.ulp(1.0);
+    static final double ROUNDING = 2 * Math.ulp(1.0);
 
     /**
      * Empty unless both designs have the same curves, and each curve is exact but for a library function at its very end.
@@ -38,13 +39,12 @@ record CellErrors(double absolute, double relative, double shift) {
                     || !roundsAtMostOnce(one.curve().gaps(), isExact)) {
                 return Optional.empty();
             }
-            double bounds = Math.max(apart(one.low(), other.low()), apart(one.high(), other.high()));
-            double absolute = Math.max(bounds, apart(one.fill(), other.fill())) + apart(one.shift(), other.shift());
+            double absolute = Math.max(limitsApart(one, other), apart(one.fill(), other.fill())) + apart(one.shift(), other.shift());
             boolean same = one.equals(other) && isExact.test(curve);
             errors.add(new CellErrors(
                     Math.abs(one.scale()) * absolute,
                     same ? 0 : amplification * ROUNDING + apart(one.scale(), other.scale()) / Math.abs(one.scale()),
-                    one.scale() * one.shift()));
+                    one.scale() * one.shift(), !isExact.test(curve)));
         }
         boolean finite = errors.stream().allMatch(each -> Double.isFinite(each.absolute + each.relative));
         return finite ? Optional.of(errors) : Optional.empty();
@@ -57,7 +57,15 @@ record CellErrors(double absolute, double relative, double shift) {
                         && Perturbation.rounds(curve));
     }
 
-    private static double apart(double one, double other) {
+    static double total(List<CellErrors> errors) {
+        return errors.stream().mapToDouble(each -> each.absolute + each.relative).sum();
+    }
+
+    static double limitsApart(PreparedColumn one, PreparedColumn other) {
+        return Math.max(apart(one.low(), other.low()), apart(one.high(), other.high()));
+    }
+
+    static double apart(double one, double other) {
         return Double.compare(one, other) == 0 ? 0 : Math.abs(one - other);
     }
 

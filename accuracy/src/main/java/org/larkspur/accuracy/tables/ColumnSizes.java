@@ -21,6 +21,7 @@ final class ColumnSizes {
     private static final int MOST_COHORTS = 64;
 
     private final Lru<Key, Size> sizes = new Lru<>(MOST_COLUMNS);
+    private final Lru<Key, Double> means = new Lru<>(MOST_COLUMNS);
     private final Lru<List<RowExpr>, Double> rows = new Lru<>(MOST_COHORTS);
 
     /** @param norm the root of the sum of the squares of the cells less the centre */
@@ -69,7 +70,26 @@ final class ColumnSizes {
         List<Size> found = in(table);
         for (int col = 0; col < design.cols(); col++) {
             note(cohort, design.columns().get(col), found.get(col));
+            noteMean(cohort, design.columns().get(col), found.get(col).centre);
         }
+    }
+
+    void noteSums(Cohort cohort, Design design, Matrix sums, double count) {
+        for (int col = 0; col < design.cols(); col++) {
+            noteMean(cohort, design.columns().get(col), sums.values()[col] / count);
+        }
+    }
+
+    private void noteMean(Cohort cohort, PreparedColumn column, double ofCells) {
+        double bare = ofCells / column.scale() + column.shift();
+        if (Double.isFinite(bare)) {
+            means.keep(Key.of(cohort, column), bare);
+        }
+    }
+
+    Optional<Double> mean(Cohort cohort, PreparedColumn column) {
+        return (column.curve().isConstant() ? Optional.of(1.0) : means.find(Key.of(cohort, column)))
+                .map(bare -> column.scale() * (bare - column.shift()));
     }
 
     void noteSquares(Cohort cohort, Design design, Matrix sums) {

@@ -1,5 +1,7 @@
 package org.larkspur.accuracy.tables;
 
+import java.util.SplittableRandom;
+
 /**
  * Which errors a perturbed run has.
  *
@@ -9,6 +11,11 @@ package org.larkspur.accuracy.tables;
 public record Draw(int number, double amplification) {
     boolean isAmplified() {
         return amplification > 1;
+    }
+
+    /** From 1 to 2. Like real rounding it is a function of the value. */
+    double sizeFor(double value) {
+        return new SplittableRandom(Double.doubleToLongBits(value) + (isAmplified() ? number / 2 : number)).nextDouble(1, 2);
     }
 
     int side() {

@@ -1,5 +1,7 @@
 package org.larkspur.accuracy.tables;
 
+import org.larkspur.algebra.id.DatasetName;
+import java.util.function.ToLongFunction;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -21,7 +23,7 @@ import org.larkspur.planner.rewrite.Factors;
 /** The wide X'X that the script's own run has asked for or multiplied with, which can stand in for its perturbed runs'. */
 public final class OwnTables {
     /** A narrower table costs the sites no more than a few sums do. */
-    private static final int FEWEST_COLUMNS = 17;
+    static final int FEWEST_COLUMNS = 17;
 
     private static final int TABLES_REMEMBERED = 16;
 
@@ -30,6 +32,7 @@ public final class OwnTables {
     private final Deque<Fragment> tables = new ArrayDeque<>();
     private final Lru<RowExpr, Design> designs = new Lru<>(TABLES_REMEMBERED);
     private final ColumnSizes sizes = new ColumnSizes();
+    private final OwnSums sums;
     private final Set<RowExpr> stoodIn = new HashSet<>();
 
     /** One of them, and how far a perturbed run's cells are from its own. */
@@ -48,6 +51,7 @@ public final class OwnTables {
     private OwnTables(Predicate<RowExpr> isExact, boolean standIn) {
         this.isExact = isExact;
         this.standIn = standIn;
+        this.sums = new OwnSums(isExact, sizes);
     }
 
     /** Whether it is the unweighted X'X of many columns, or a product with that. */
@@ -59,8 +63,11 @@ public final class OwnTables {
                 && operands.getLast().equals(RowExpr.ONE);
     }
 
-    public void asks(Question question) {
+    public void asks(Question question, ToLongFunction<DatasetName> rowsOf) {
         Fragment fragment = question.fragment();
+        if (standIn) {
+            sums.asks(question, rowsOf);
+        }
         if (standIn
                 && isWideTable(fragment)
                 && tables.stream().noneMatch(known -> areAlike(known, fragment) && hasColumnsOf(known, fragment))
@@ -78,24 +85,23 @@ public final class OwnTables {
             return;
         } else if (isWideTable(fragment) && reply instanceof Reply.Table(MomentTable table, Optional<Matrix> _)) {
             sizes.noteTable(fragment.cohort(), columnsOf(fragment), designOf(columnsOf(fragment)), table);
-        } else if (fragment instanceof Fragment.Sums
-                && columnsOf(fragment).cols() >= FEWEST_COLUMNS - 1
-                && reply instanceof Reply.Value(Matrix sums, Optional<Matrix> _)
-                && tables.stream().anyMatch(table -> table.cohort().equals(fragment.cohort()))) {
-            List<RowExpr> factors = Factors.of(columnsOf(fragment));
-            if (factors.size() == 2 && factors.getFirst().equals(factors.getLast())) {
-                sizes.noteSquares(fragment.cohort(), Design.of(factors.getFirst()), sums);
-            }
+            sums.hasRows(fragment.cohort(), ColumnSizes.rowsIn(table));
+        } else if (reply instanceof Reply.Value(Matrix cells, Optional<Matrix> _)) {
+            sums.isTold(question, cells);
         }
     }
 
+    public OwnSums sums() {
+        return sums;
+    }
+
     public boolean haveStoodIn() {
-        return !stoodIn.isEmpty();
+        return !stoodIn.isEmpty() || sums.haveStoodIn();
     }
 
     /** Then its cells are known to be continuous in all that rounding moves. */
     public boolean isStandingIn(Question own) {
-        return isWideTable(own.fragment()) && stoodIn.contains(columnsOf(own.fragment()));
+        return isWideTable(own.fragment()) ? stoodIn.contains(columnsOf(own.fragment())) : sums.isStandingIn(own);
     }
 
     /** The nearest, since the script may have several that differ only in their numbers. */
@@ -110,13 +116,7 @@ public final class OwnTables {
                 .flatMap(own -> CellErrors.between(designOf(columnsOf(own)), theirs, isExact, draw.amplification())
                         .map(errors -> new Twin(own, errors))
                         .stream())
-                .min(Comparator.comparingDouble(OwnTables::distance));
-    }
-
-    private static double distance(Twin twin) {
-        return twin.errors.stream()
-                .mapToDouble(errors -> errors.absolute() + errors.relative())
-                .sum();
+                .min(Comparator.comparingDouble(twin -> CellErrors.total(twin.errors)));
     }
 
     /** Empty if they are too large, or the table does not tell how large. */

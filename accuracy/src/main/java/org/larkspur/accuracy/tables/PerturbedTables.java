@@ -10,7 +10,7 @@ import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
 
-/** Answers one perturbed run's questions about its X'X from the script's own table, with the errors that the run's cells would add. */
+/** Answers one perturbed run's questions about its X'X and its columns' sums from the script's own, with the errors that the run's cells would add. */
 public final class PerturbedTables {
     private static final int TABLES_REMEMBERED = 16;
 
@@ -37,7 +37,7 @@ public final class PerturbedTables {
     public Optional<StandIn> standInFor(Question question) {
         Fragment fragment = question.fragment();
         if (!OwnTables.isWideTable(fragment)) {
-            return Optional.empty();
+            return own.sums().standInFor(question, draw);
         }
         return found.find(keyOf(fragment))
                 .orElseGet(() -> found.keep(keyOf(fragment), search(fragment)))

@@ -1,0 +1,185 @@
+package org.larkspur.accuracy.tables;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.Design;
+import org.larkspur.algebra.rows.PreparedColumn;
+import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.planner.Question;
+import org.larkspur.planner.Reply;
+
+/**
+ * The script's own sums of many columns and of their squares, as behind means and deviations. One stands in for its twins in the perturbed
+ * runs once the replies have told the rows, and each column's mean and size. So the script's own run may have to go a few rounds ahead.
+ */
+public final class OwnSums {
+    /** A job's first sums prepare its columns. Later ones are those of a loop. */
+    private static final int MOST_SUMS = 32;
+
+    private final Predicate<RowExpr> isExact;
+    private final ColumnSizes sizes;
+    private final Map<Lineage, Sum> sums = new LinkedHashMap<>();
+    private final Map<Cohort, Double> counts = new HashMap<>();
+
+    private static final class Sum {
+        final Question question;
+        final ColumnSum form;
+        final Design design;
+        Matrix reply;
+
+        /** Null until a twin is asked for. It then stays as it is, so that runs of the same draw ask alike. */
+        Optional<List<SumErrors.Known>> known;
+
+        boolean isAwaited;
+        boolean hasStoodIn;
+
+        Sum(Question question, ColumnSum form) {
+            this.question = question;
+            this.form = form;
+            this.design = Design.of(form.columns());
+        }
+
+        Cohort cohort() {
+            return question.fragment().cohort();
+        }
+    }
+
+    private record Twin(Sum sum, List<CellErrors> errors) {}
+
+    OwnSums(Predicate<RowExpr> isExact, ColumnSizes sizes) {
+        this.isExact = isExact;
+        this.sizes = sizes;
+    }
+
+    void asks(Question question, ToLongFunction<DatasetName> rowsOf) {
+        Cohort cohort = question.fragment().cohort();
+        if (sums.size() < MOST_SUMS && cohort.filters().stream().allMatch(isExact)) {
+            ColumnSum.of(question.fragment()).ifPresent(form -> {
+                sums.computeIfAbsent(question.lineage(), _ -> new Sum(question, form));
+                counts.put(Cohort.allOf(cohort.base()), (double) rowsOf.applyAsLong(cohort.base()));
+            });
+        }
+    }
+
+    void isTold(Question question, Matrix reply) {
+        Fragment fragment = question.fragment();
+        Sum sum = sums.get(question.lineage());
+        if (sum != null) {
+            sum.reply = reply;
+            if (sum.form.squared()) {
+                sizes.noteSquares(sum.cohort(), sum.design, reply);
+            }
+        } else if (fragment instanceof Fragment.Sums && reply.values().length == 1 && counts.size() < MOST_SUMS) {
+            RowExpr terms = OwnTables.columnsOf(fragment);
+            if (terms.equals(RowExpr.ONE) || terms.op().isLogical()) {
+                counts.put(
+                        terms.equals(RowExpr.ONE) ? fragment.cohort() : fragment.cohort().and(List.of(terms)),
+                        reply.get(0, 0));
+            }
+        }
+    }
+
+    void hasRows(Cohort cohort, double rows) {
+        if (counts.size() < MOST_SUMS) {
+            counts.put(cohort, rows);
+        }
+    }
+
+    /** Whether a perturbed run's question has a twin here, which further replies to the script's own run may let stand in. */
+    public boolean isWorthWaitingFor(Question perturbed) {
+        boolean open = sums.values().stream()
+                .anyMatch(sum -> sum.known == null && sum.question.origin().equals(perturbed.origin()));
+        Optional<Sum> twin = ColumnSum.of(perturbed.fragment())
+                .filter(_ -> open)
+                .flatMap(form -> twinOf(perturbed, form, Design.of(form.columns()), 1))
+                .map(Twin::sum)
+                .filter(sum -> sum.known == null);
+        twin.ifPresent(sum -> sum.isAwaited = true);
+        return twin.isPresent();
+    }
+
+    public boolean awaitsReplies() {
+        return sums.values().stream()
+                .anyMatch(sum -> sum.isAwaited && sum.known == null && knownOf(sum).isEmpty());
+    }
+
+    boolean haveStoodIn() {
+        return sums.values().stream().anyMatch(sum -> sum.hasStoodIn);
+    }
+
+    boolean isStandingIn(Question own) {
+        return sums.containsKey(own.lineage()) && sums.get(own.lineage()).hasStoodIn;
+    }
+
+    Optional<PerturbedTables.StandIn> standInFor(Question perturbed, Draw draw) {
+        Optional<ColumnSum> form = ColumnSum.of(perturbed.fragment())
+                .filter(_ -> sums.values().stream().anyMatch(sum -> sum.question.origin().equals(perturbed.origin())));
+        if (form.isEmpty()) {
+            return Optional.empty();
+        }
+        Design theirs = Design.of(form.get().columns());
+        return twinOf(perturbed, form.get(), theirs, draw.amplification()).flatMap(twin -> {
+            Sum sum = twin.sum;
+            sum.known = sum.known == null ? knownOf(sum) : sum.known;
+            Optional<SumErrors> found = sum.known.flatMap(known -> SumErrors.of(
+                    sum.reply, sum.form.squared(), counts.get(sum.cohort()), known, theirs.columns(), twin.errors, draw));
+            sum.hasStoodIn |= found.isPresent();
+            return found.map(errors -> new PerturbedTables.StandIn(
+                    sum.question,
+                    reply -> reply instanceof Reply.Value(Matrix cells, Optional<Matrix> balances)
+                            ? Optional.of(new Reply.Value(errors.addedTo(cells, draw), balances))
+                            : Optional.of(reply)));
+        });
+    }
+
+    /** The nearest of its call site. Empty too if the run's cells are the script's own. */
+    private Optional<Twin> twinOf(Question perturbed, ColumnSum form, Design theirs, double amplification) {
+        return sums.values().stream()
+                .filter(sum -> sum.question.origin().equals(perturbed.origin())
+                        && sum.cohort().equals(perturbed.fragment().cohort())
+                        && sum.form.squared() == form.squared())
+                .flatMap(sum -> CellErrors.between(sum.design, theirs, isExact, amplification)
+                        .map(errors -> new Twin(sum, errors))
+                        .stream())
+                .min(Comparator.comparingDouble(twin -> CellErrors.total(twin.errors)))
+                .filter(twin -> CellErrors.total(twin.errors) > 0);
+    }
+
+    private Optional<List<SumErrors.Known>> knownOf(Sum sum) {
+        Double rows = counts.get(sum.cohort());
+        if (rows == null || sum.reply == null) {
+            return Optional.empty();
+        }
+        sums.values().stream()
+                .filter(other -> other.reply != null && !other.form.squared() && other.cohort().equals(sum.cohort()))
+                .forEach(other -> sizes.noteSums(other.cohort(), other.design, other.reply, rows));
+        return sizes.of(sum.cohort(), sum.design).flatMap(norms -> {
+            List<SumErrors.Known> known = new ArrayList<>();
+            for (int col = 0; col < norms.size(); col++) {
+                PreparedColumn column = sum.design.columns().get(col);
+                Optional<Double> mean = sizes.mean(sum.cohort(), column);
+                if (mean.isEmpty()) {
+                    return Optional.empty();
+                }
+                ColumnSizes.Size size = norms.get(col);
+                double rootMeanSquare = sum.form.squared()
+                        ? Math.sqrt(sum.reply.values()[col] / rows)
+                        : Math.abs(size.centre()) + size.norm() / Math.sqrt(rows);
+                known.add(new SumErrors.Known(column, mean.get(), rootMeanSquare));
+            }
+            return Optional.of(known);
+        });
+    }
+}
