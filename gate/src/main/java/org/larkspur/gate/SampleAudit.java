@@ -66,16 +66,17 @@ final class SampleAudit {
         }
     }
 
-    /** Whether every cell is sure to pass. To be asked only once all the outliers have been added. */
-    boolean settle() {
+    /**
+     * Whether every cell is sure to pass. To be asked only once all the outliers have been added.
+     *
+     * @param allSeen whether the table has no row but those that were added, as at a small site
+     */
+    boolean settle(boolean allSeen) {
         for (int cell = doubtful.nextSetBit(0); cell >= 0; cell = doubtful.nextSetBit(cell + 1)) {
             TermSummary seen = strips[cell / LANES].tally(cell % LANES);
+            double unseen = allSeen ? 0 : unseenTwoLargest[cell];
             if (rules.surelyVaries(seen, rowsSeen)
-                    && rules.surelySpread(
-                            seen,
-                            seen.twoLargest() + unseenTwoLargest[cell],
-                            unseenTwoLargest[cell] / 2,
-                            leastMass[cell])) {
+                    && rules.surelySpread(seen, seen.twoLargest() + unseen, unseen / 2, leastMass[cell])) {
                 doubtful.clear(cell);
             }
         }

@@ -92,6 +92,16 @@ class ComputedProductsTest {
         }
     }
 
+    /** The bound on unseen rows is far above the last column's mass, but the sample leaves no row unseen. */
+    @Test
+    void aSmallSiteNeedsNoPassForAHeavyTail() {
+        Matrix data = Cellwise.tabulate(
+                600, 200, (row, col) -> col < 199 ? random.nextGaussian() : random.nextDouble() * (row < 8 ? 400 : 1));
+        try (MomentSite site = new MomentSite(folder, data)) {
+            assertNoFurtherPass(site, List.of(capped(site, 1000)));
+        }
+    }
+
     @Test
     void tablesBeyondTheMemoryBudgetGoToDiskAndEndWithTheAttempt() {
         try (MomentSite site = MomentSite.withBudget(1 << 18, folder, withRareFlags(4))) {
