@@ -31,10 +31,10 @@ public final class MeasuredAggregates {
 
     /** Empty if a premise of the plan fails, or the runs show a sign of having agreed by luck. */
     public static Optional<MeasuredAggregates> of(
-            Function<Rounding, PlannedRun> start, ReplySource source, OwnTables tables, double tolerance) throws InterruptedException {
+            Function<Rounding, PlannedRun> start, ReplySource source, OwnTables tables, double tolerance)
+            throws InterruptedException {
         RangeVerification verification = new RangeVerification(start, source, AnswerStore.NONE);
-        boolean measured = new CheckedRun(
-                                verification::start, verification::answer, tables, MIRRORED_PAIR, false)
+        boolean measured = new CheckedRun(verification::start, verification::answer, tables, MIRRORED_PAIR, false)
                         .verdict(tolerance)
                         .filter(AccuracyVerdict.Vouched.class::isInstance)
                         .isPresent()

@@ -135,7 +135,10 @@ public final class KeptProduct {
                 for (int c = unsettled.nextSetBit(0); c >= 0; c = unsettled.nextSetBit(c + 1)) {
                     audits.get(c).add(panel, factors[c]);
                     unsettled.set(
-                            c, w + 1 < auditSample.outliers() || !audits.get(c).settle(w + 1 == whole.side().rows()));
+                            c,
+                            w + 1 < auditSample.outliers()
+                                    || !audits.get(c)
+                                            .settle(w + 1 == whole.side().rows()));
                 }
                 panel.clear();
             }

@@ -1,6 +1,5 @@
 package org.larkspur.planner;
 
-import org.larkspur.algebra.id.DatasetName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,6 +15,7 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Fork;

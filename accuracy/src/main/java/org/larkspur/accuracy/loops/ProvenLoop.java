@@ -1,11 +1,10 @@
 package org.larkspur.accuracy.loops;
 
-import org.larkspur.accuracy.tables.OwnTables;
-import org.larkspur.accuracy.AccuracyCheck;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.larkspur.accuracy.AccuracyCheck;
 import org.larkspur.accuracy.AccuracyVerdict;
 import org.larkspur.accuracy.MeasuredAggregates;
 import org.larkspur.accuracy.ReplySource;
@@ -15,6 +14,7 @@ import org.larkspur.accuracy.proof.EvaluatedPath;
 import org.larkspur.accuracy.proof.Norms;
 import org.larkspur.accuracy.proof.Recognition;
 import org.larkspur.accuracy.proof.Unproved;
+import org.larkspur.accuracy.tables.OwnTables;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -62,7 +62,8 @@ public final class ProvenLoop {
         record GivenUp(String reason) implements Outcome {}
     }
 
-    private ProvenLoop(Planner planner, Plan plan, ReplySource source, OwnTables tables, double tolerance) throws InterruptedException {
+    private ProvenLoop(Planner planner, Plan plan, ReplySource source, OwnTables tables, double tolerance)
+            throws InterruptedException {
         this.planner = planner;
         this.plan = plan;
         this.source = source;

@@ -12,12 +12,13 @@ import org.larkspur.algebra.rows.RowExpr;
 /**
  * How far a perturbed run's cells in one column may be from the script's own.
  *
- * @param absolute what its fill, its limits and its shift have moved by
+ * @param absolute what its fill and its limits have moved by
+ * @param step what the move of its shift adds to every cell
  * @param relative a share of the cell before its shift, for a library function's rounding and for the move of the scale
  * @param shift the column's, in the units of its cells
  * @param isRounded whether its curve ends in a library function
  */
-record CellErrors(double absolute, double relative, double shift, boolean isRounded) {
+record CellErrors(double absolute, double step, double relative, double shift, boolean isRounded) {
     /** {@link TableErrors} draws one to two times this, which is about what {@link Perturbation} gives a function's result. */
     static final double ROUNDING = 2 * Math.ulp(1.0);
 
@@ -39,14 +40,16 @@ record CellErrors(double absolute, double relative, double shift, boolean isRoun
                     || !roundsAtMostOnce(one.curve().gaps(), isExact)) {
                 return Optional.empty();
             }
-            double absolute = Math.max(limitsApart(one, other), apart(one.fill(), other.fill())) + apart(one.shift(), other.shift());
+            double absolute = Math.max(limitsApart(one, other), apart(one.fill(), other.fill()));
             boolean same = one.equals(other) && isExact.test(curve);
             errors.add(new CellErrors(
                     Math.abs(one.scale()) * absolute,
+                    other.scale() * (one.shift() - other.shift()),
                     same ? 0 : amplification * ROUNDING + apart(one.scale(), other.scale()) / Math.abs(one.scale()),
-                    one.scale() * one.shift(), !isExact.test(curve)));
+                    one.scale() * one.shift(),
+                    !isExact.test(curve)));
         }
-        boolean finite = errors.stream().allMatch(each -> Double.isFinite(each.absolute + each.relative));
+        boolean finite = errors.stream().allMatch(each -> Double.isFinite(each.absolute + each.step + each.relative));
         return finite ? Optional.of(errors) : Optional.empty();
     }
 
@@ -58,7 +61,9 @@ record CellErrors(double absolute, double relative, double shift, boolean isRoun
     }
 
     static double total(List<CellErrors> errors) {
-        return errors.stream().mapToDouble(each -> each.absolute + each.relative).sum();
+        return errors.stream()
+                .mapToDouble(each -> each.absolute + Math.abs(each.step) + each.relative)
+                .sum();
     }
 
     static double limitsApart(PreparedColumn one, PreparedColumn other) {
@@ -69,7 +74,7 @@ record CellErrors(double absolute, double relative, double shift, boolean isRoun
         return Double.compare(one, other) == 0 ? 0 : Math.abs(one - other);
     }
 
-    /** A bound on the root of the sum of the errors' squares. */
+    /** A bound on the root of the sum of the errors' squares, but for the step's. */
     double norm(ColumnSizes.Size cells, double rows) {
         double root = Math.sqrt(rows);
         double levels = Math.max(Math.abs(cells.centre()), Math.abs(cells.centre() + shift));

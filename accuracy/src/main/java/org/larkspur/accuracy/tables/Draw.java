@@ -15,7 +15,8 @@ public record Draw(int number, double amplification) {
 
     /** From 1 to 2. Like real rounding it is a function of the value. */
     double sizeFor(double value) {
-        return new SplittableRandom(Double.doubleToLongBits(value) + (isAmplified() ? number / 2 : number)).nextDouble(1, 2);
+        return new SplittableRandom(Double.doubleToLongBits(value) + (isAmplified() ? number / 2 : number))
+                .nextDouble(1, 2);
     }
 
     int side() {

@@ -1,6 +1,6 @@
 package org.larkspur.accuracy.tables;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -9,13 +9,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.Design;
-import org.larkspur.algebra.rows.PreparedColumn;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
@@ -85,7 +85,9 @@ public final class OwnSums {
             RowExpr terms = OwnTables.columnsOf(fragment);
             if (terms.equals(RowExpr.ONE) || terms.op().isLogical()) {
                 counts.put(
-                        terms.equals(RowExpr.ONE) ? fragment.cohort() : fragment.cohort().and(List.of(terms)),
+                        terms.equals(RowExpr.ONE)
+                                ? fragment.cohort()
+                                : fragment.cohort().and(List.of(terms)),
                         reply.get(0, 0));
             }
         }
@@ -112,7 +114,8 @@ public final class OwnSums {
 
     public boolean awaitsReplies() {
         return sums.values().stream()
-                .anyMatch(sum -> sum.isAwaited && sum.known == null && knownOf(sum).isEmpty());
+                .anyMatch(sum ->
+                        sum.isAwaited && sum.known == null && knownOf(sum).isEmpty());
     }
 
     boolean haveStoodIn() {
@@ -125,7 +128,8 @@ public final class OwnSums {
 
     Optional<PerturbedTables.StandIn> standInFor(Question perturbed, Draw draw) {
         Optional<ColumnSum> form = ColumnSum.of(perturbed.fragment())
-                .filter(_ -> sums.values().stream().anyMatch(sum -> sum.question.origin().equals(perturbed.origin())));
+                .filter(_ -> sums.values().stream()
+                        .anyMatch(sum -> sum.question.origin().equals(perturbed.origin())));
         if (form.isEmpty()) {
             return Optional.empty();
         }
@@ -134,7 +138,13 @@ public final class OwnSums {
             Sum sum = twin.sum;
             sum.known = sum.known == null ? knownOf(sum) : sum.known;
             Optional<SumErrors> found = sum.known.flatMap(known -> SumErrors.of(
-                    sum.reply, sum.form.squared(), counts.get(sum.cohort()), known, theirs.columns(), twin.errors, draw));
+                    sum.reply,
+                    sum.form.squared(),
+                    counts.get(sum.cohort()),
+                    known,
+                    theirs.columns(),
+                    twin.errors,
+                    draw));
             sum.hasStoodIn |= found.isPresent();
             return found.map(errors -> new PerturbedTables.StandIn(
                     sum.question,
@@ -150,9 +160,10 @@ public final class OwnSums {
                 .filter(sum -> sum.question.origin().equals(perturbed.origin())
                         && sum.cohort().equals(perturbed.fragment().cohort())
                         && sum.form.squared() == form.squared())
-                .flatMap(sum -> CellErrors.between(sum.design, theirs, isExact, amplification)
-                        .map(errors -> new Twin(sum, errors))
-                        .stream())
+                .flatMap(
+                        sum -> CellErrors.between(sum.design, theirs, isExact, amplification)
+                                .map(errors -> new Twin(sum, errors))
+                                .stream())
                 .min(Comparator.comparingDouble(twin -> CellErrors.total(twin.errors)))
                 .filter(twin -> CellErrors.total(twin.errors) > 0);
     }
@@ -162,24 +173,29 @@ public final class OwnSums {
         if (rows == null || sum.reply == null) {
             return Optional.empty();
         }
-        sums.values().stream()
-                .filter(other -> other.reply != null && !other.form.squared() && other.cohort().equals(sum.cohort()))
-                .forEach(other -> sizes.noteSums(other.cohort(), other.design, other.reply, rows));
-        return sizes.of(sum.cohort(), sum.design).flatMap(norms -> {
-            List<SumErrors.Known> known = new ArrayList<>();
-            for (int col = 0; col < norms.size(); col++) {
-                PreparedColumn column = sum.design.columns().get(col);
-                Optional<Double> mean = sizes.mean(sum.cohort(), column);
-                if (mean.isEmpty()) {
-                    return Optional.empty();
-                }
-                ColumnSizes.Size size = norms.get(col);
-                double rootMeanSquare = sum.form.squared()
-                        ? Math.sqrt(sum.reply.values()[col] / rows)
-                        : Math.abs(size.centre()) + size.norm() / Math.sqrt(rows);
-                known.add(new SumErrors.Known(column, mean.get(), rootMeanSquare));
+        return sizes.of(sum.cohort(), sum.design)
+                .flatMap(norms -> meansOf(sum.cohort(), sum.design)
+                        .map(means -> IntStream.range(0, means.length)
+                                .mapToObj(col -> new SumErrors.Known(
+                                        sum.design.columns().get(col),
+                                        means[col],
+                                        sum.form.squared()
+                                                ? Math.sqrt(sum.reply.values()[col] / rows)
+                                                : Math.abs(norms.get(col).centre())
+                                                        + norms.get(col).norm() / Math.sqrt(rows)))
+                                .toList()));
+    }
+
+    /** Empty unless every column's is known. */
+    Optional<double[]> meansOf(Cohort cohort, Design design) {
+        for (Sum sum : sums.values()) {
+            if (sum.reply != null && !sum.form.squared() && sum.cohort().equals(cohort) && counts.containsKey(cohort)) {
+                sizes.noteSums(cohort, sum.design, sum.reply, counts.get(cohort));
             }
-            return Optional.of(known);
-        });
+        }
+        double[] means = design.columns().stream()
+                .mapToDouble(column -> sizes.mean(cohort, column).orElse(Double.NaN))
+                .toArray();
+        return Optional.of(means).filter(all -> Arrays.stream(all).allMatch(Double::isFinite));
     }
 }

@@ -1,7 +1,5 @@
 package org.larkspur.accuracy.tables;
 
-import org.larkspur.algebra.id.DatasetName;
-import java.util.function.ToLongFunction;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -10,15 +8,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Design;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
-import org.larkspur.planner.rewrite.Factors;
 
 /** The wide X'X that the script's own run has asked for or multiplied with, which can stand in for its perturbed runs'. */
 public final class OwnTables {
@@ -124,7 +123,7 @@ public final class OwnTables {
         List<ColumnSizes.Size> known = ColumnSizes.in(table);
         return ColumnSizes.lacksOneThatItNeeds(table, known)
                 ? Optional.empty()
-                : errorsOf(twin, known, ColumnSizes.rowsIn(table), draw);
+                : errorsOf(twin, known, Optional.empty(), ColumnSizes.rowsIn(table), draw);
     }
 
     /** Empty too if the script's replies have not told the size of some column. */
@@ -132,11 +131,14 @@ public final class OwnTables {
         RowExpr columns = columnsOf(twin.own);
         return sizes.rows(twin.own.cohort(), columns)
                 .flatMap(rows -> sizes.of(twin.own.cohort(), designOf(columns))
-                        .flatMap(known -> errorsOf(twin, known, rows, draw)));
+                        .flatMap(known ->
+                                errorsOf(twin, known, sums.meansOf(twin.own.cohort(), designOf(columns)), rows, draw)));
     }
 
-    private Optional<TableErrors> errorsOf(Twin twin, List<ColumnSizes.Size> known, double rows, Draw draw) {
-        return TableErrors.of(twin.errors, known, rows, twin.own.lineage().a(), draw);
+    private Optional<TableErrors> errorsOf(
+            Twin twin, List<ColumnSizes.Size> known, Optional<double[]> means, double rows, Draw draw) {
+        return TableErrors.of(
+                twin.errors, known, means, rows, twin.own.lineage().a(), draw);
     }
 
     void standsIn(Twin twin) {

@@ -7,14 +7,14 @@ import org.larkspur.algebra.rows.PreparedColumn;
 
 /**
  * What a perturbed run's cells do to the script's own sums of columns, or of their squares. A moved shift or scale changes a sum by an amount
- * that algebra gives. For a moved fill or limit, and for a library function's rounding, the sum moves by a share of a bound.
+ * that algebra gives. For a moved fill or limit, and for a library function's rounding, the sum moves by a bound.
  */
 final class SumErrors {
     /** With the draw it is what a fill would do if half to all of the rows had a gap. */
     private static final double SHARE_OF_THE_ROWS = 0.5;
 
-    /** The bound is met only if the errors are parallel to the terms. The check's margin of 30 then still covers four places. */
-    private static final double SHARE_OF_THE_ROUNDING = 1.0 / 16;
+    /** Another shift or scale rounds a cell otherwise, by half a place each. */
+    private static final double OF_A_SHIFT = Math.ulp(1.0) / 2;
 
     /** A sum that moves by more of its terms is left to the rows, where errors may average out. */
     private static final double LARGEST_SHARE = 0x1p-36;
@@ -34,7 +34,13 @@ final class SumErrors {
 
     /** Empty if some column's errors are too large. */
     static Optional<SumErrors> of(
-            Matrix own, boolean squared, double rows, List<Known> columns, List<PreparedColumn> theirs, List<CellErrors> cells, Draw draw) {
+            Matrix own,
+            boolean squared,
+            double rows,
+            List<Known> columns,
+            List<PreparedColumn> theirs,
+            List<CellErrors> cells,
+            Draw draw) {
         SumErrors errors = new SumErrors(own);
         for (int col = 0; col < columns.size(); col++) {
             Known known = columns.get(col);
@@ -45,13 +51,15 @@ final class SumErrors {
             }
             double size = known.rootMeanSquare;
             double growth = (other.scale() - one.scale()) / one.scale();
-            double step = other.scale() * (one.shift() - other.shift());
+            double step = cells.get(col).step();
             double limits = Math.abs(one.scale()) * CellErrors.limitsApart(one, other);
             double fill = Math.abs(one.scale()) * CellErrors.apart(one.fill(), other.fill());
-            double level = cells.get(col).isRounded() ? Math.abs(one.scale() * one.shift()) : 0;
-            double rounding = draw.amplification() * CellErrors.ROUNDING * (size + level);
+            double rounding = draw.amplification()
+                    * (cells.get(col).isRounded()
+                            ? CellErrors.ROUNDING * (size + Math.abs(one.scale() * one.shift()))
+                            : growth == 0 && step == 0 ? 0 : OF_A_SHIFT * size);
             double filled = fill == 0 ? 0 : Math.min(size, Math.abs(one.scale() * (one.fill() - one.shift())));
-            double ofCells = SHARE_OF_THE_ROWS * limits + SHARE_OF_THE_ROUNDING * rounding;
+            double ofCells = SHARE_OF_THE_ROWS * limits + rounding;
             if (!(Math.abs(growth) * size + Math.abs(step) + limits + fill + rounding
                     <= draw.amplification() * LARGEST_SHARE * size)) {
                 return Optional.empty();

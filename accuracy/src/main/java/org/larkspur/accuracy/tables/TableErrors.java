@@ -29,6 +29,11 @@ final class TableErrors {
     private final int[] places;
     private final int order;
 
+    /** What a moved shift adds to each cell of a column, and the column's sum. Both are zero where the bound covers that move. */
+    private final double[] steps;
+
+    private final double[] sums;
+
     /** All columns may err alike, as copies of one do. Random signs would hide that. */
     private double alike;
 
@@ -37,16 +42,24 @@ final class TableErrors {
         this.norms = new double[cols + 1];
         this.errors = new double[cols + 1];
         this.places = new int[cols + 1];
+        this.steps = new double[cols];
+        this.sums = new double[cols];
         this.order = Integer.highestOneBit(cols) << 1;
     }
 
     /**
      * Empty if some column's errors are too large. A column whose size is NaN is withheld, and needs none.
      *
+     * @param means if they are given, a product gets the exact effect of the shifts' moves. For centred columns that is far below its bound
      * @param table tells it from the job's other tables, whose errors must not cancel its own
      */
     static Optional<TableErrors> of(
-            List<CellErrors> cells, List<ColumnSizes.Size> sizes, double rows, long table, Draw draw) {
+            List<CellErrors> cells,
+            List<ColumnSizes.Size> sizes,
+            Optional<double[]> means,
+            double rows,
+            long table,
+            Draw draw) {
         int ones = cells.size();
         TableErrors made = new TableErrors(ones);
         SplittableRandom ofPair = new SplittableRandom(table + draw.number() / 2);
@@ -56,13 +69,21 @@ final class TableErrors {
         int first = ofPair.nextInt();
         for (int col = 0; col <= ones; col++) {
             double norm = col == ones ? Math.sqrt(rows) : sizes.get(col).norm();
-            double error = col == ones ? 0 : cells.get(col).norm(sizes.get(col), rows);
+            double step = col == ones ? 0 : cells.get(col).step();
+            double ofStep = Math.abs(step) * Math.sqrt(rows);
+            double error =
+                    col == ones ? 0 : cells.get(col).norm(sizes.get(col), rows) + (means.isPresent() ? 0 : ofStep);
+            if (col < ones && means.isPresent()) {
+                made.steps[col] = step;
+                made.sums[col] = rows * means.get()[col];
+            }
             double sign = ofPair.nextBoolean() ? 1 : -1;
             double drawn = draw.side() * SHARE_OF_THE_BOUND * ofRun.nextDouble(1, 2) * error;
             made.places[col] = (first + col * stride) & (made.order - 1);
             if (Double.isNaN(norm)) {
                 continue;
-            } else if (!(error <= draw.amplification() * LARGEST_SHARE * norm) || Double.isInfinite(norm)) {
+            } else if (!(Math.max(error, ofStep) <= draw.amplification() * LARGEST_SHARE * norm)
+                    || Double.isInfinite(norm)) {
                 return Optional.empty();
             }
             made.centres[col] = col == ones ? 0 : sizes.get(col).centre();
@@ -102,8 +123,12 @@ final class TableErrors {
         double[] moved = product.values().clone();
         for (int col = 0; col < factor.cols(); col++) {
             double[] weights = new double[norms.length];
+            double ofSteps = 0;
+            double ofSums = 0;
             for (int j = 0; j < ones; j++) {
                 weights[j] = factor.get(j, col);
+                ofSteps += weights[j] * steps[j];
+                ofSums += weights[j] * sums[j];
                 weights[ones] += weights[j] * centres[j];
             }
             double[] ofErrors = signedSums(errors, weights);
@@ -114,7 +139,9 @@ final class TableErrors {
                 moved[at] += alike * moved[at]
                         + norms[j] * ofErrors[places[j]]
                         + errors[j] * ofNorms[places[j]]
-                        + centres[j] * ofOnes;
+                        + centres[j] * ofOnes
+                        + steps[j] * ofSums
+                        + sums[j] * ofSteps;
             }
         }
         return new Matrix(product.rows(), product.cols(), moved);
@@ -122,19 +149,19 @@ final class TableErrors {
 
     /** The Hadamard matrix times the products of the two, by place. */
     private double[] signedSums(double[] sizes, double[] weights) {
-        double[] sums = new double[order];
+        double[] signed = new double[order];
         for (int j = 0; j < sizes.length; j++) {
-            sums[places[j]] = sizes[j] * weights[j];
+            signed[places[j]] = sizes[j] * weights[j];
         }
         for (int half = 1; half < order; half *= 2) {
             for (int from = 0; from < order; from += 2 * half) {
                 for (int at = from; at < from + half; at++) {
-                    double low = sums[at];
-                    sums[at] = low + sums[at + half];
-                    sums[at + half] = low - sums[at + half];
+                    double low = signed[at];
+                    signed[at] = low + signed[at + half];
+                    signed[at + half] = low - signed[at + half];
                 }
             }
         }
-        return sums;
+        return signed;
     }
 }

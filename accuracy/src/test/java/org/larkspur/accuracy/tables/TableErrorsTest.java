@@ -57,12 +57,12 @@ class TableErrorsTest {
 
     private static Optional<TableErrors> errors(int cols, double error, Draw draw) {
         List<CellErrors> cells = IntStream.range(0, cols)
-                .mapToObj(_ -> new CellErrors(error, 0, 0))
+                .mapToObj(_ -> new CellErrors(error, 0, 0, 0, false))
                 .toList();
         List<ColumnSizes.Size> sizes = IntStream.range(0, cols)
                 .mapToObj(col -> new ColumnSizes.Size(0, norm(col)))
                 .toList();
-        return TableErrors.of(cells, sizes, 1, 7, draw);
+        return TableErrors.of(cells, sizes, Optional.empty(), 1, 7, draw);
     }
 
     private static MomentTable zeros(int cols) {

@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
 import java.util.List;
@@ -9,10 +10,12 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
@@ -23,6 +26,10 @@ class OneTableTest {
     private static final int RUNS_OF_A_SOLVER = 5;
     private static final int TRIPS_BESIDE_THE_LOOP = 14;
     private static final RunOptions AT_THE_CENTRE = new RunOptions(1e-9, Map.of("gram", "centre"));
+    private static final RunOptions FROM_THE_ROWS = new RunOptions(1e-9, Map.of("gram", "scan"));
+
+    /** Two for the fills, and two for the deviations. */
+    private static final int SUMS_OF_A_SCRIPT = 4;
 
     private static final String USUAL =
             "q = t(X) %*% (X %*% p) + penalty * p; alpha = rr / sum(p * q); B = B + alpha * p; r = r - alpha * q";
@@ -118,6 +125,38 @@ class OneTableTest {
         assertRight("X = log(cbind(1 + known, 1e9 + flag)); B = t(X) %*% X");
 
         assertThat(wideColumns(Fragment.Moments.class)).hasSizeGreaterThan(1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("preparations")
+    void meansAndDeviationsAreSummedOnce(String preparation) throws InterruptedException {
+        String script = preparation + "; B = colMeans(X) / colSds(X)";
+
+        assertThat(RelativeError.of(scripts.pooled(script), scripts.run(script, FROM_THE_ROWS)))
+                .isLessThan(1e-9);
+
+        assertThat(received(Fragment.Sums.class)
+                        .filter(sums -> sums.resultCols() == COLUMNS)
+                        .distinct())
+                .hasSizeLessThanOrEqualTo(SUMS_OF_A_SCRIPT);
+    }
+
+    /** Each is magnified until only the errors of the cells, and not those of adding them, can reach the tolerance. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            X = log(cbind(known + 1, 1000 + flag))                        | colSds(X)[1, 25]   | 1e-3
+            X = log(cbind(known + 1, 0.5001 + 3.5 * flag))                | colMeans(X)[1, 25] | 1e-2
+            X = known + gaps * (means + 1e4 * (means - (means > 0) * M))  | colMeans(X)[1, 1]  | 1e-3
+            """)
+    void theErrorsOfTheirCellsStillCount(String preparation, String cell, double share) {
+        String means = Double.toString(scripts.pooled("B = means").get(0, 0));
+        String script = preparation.replace("M", means) + "; B = 0 * sum(colSds(X)) + " + cell;
+        double value = scripts.pooled(script).get(0, 0);
+
+        assertThatThrownBy(() -> scripts.run(script + " - " + value * (1 - share), FROM_THE_ROWS))
+                .isInstanceOfSatisfying(
+                        LarkspurException.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.NUMERICALLY_UNSTABLE));
     }
 
     private void assertRight(String script) throws InterruptedException {
