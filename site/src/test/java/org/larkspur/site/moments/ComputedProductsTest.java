@@ -95,8 +95,10 @@ class ComputedProductsTest {
     /** The bound on unseen rows is far above the last column's mass, but the sample leaves no row unseen. */
     @Test
     void aSmallSiteNeedsNoPassForAHeavyTail() {
-        Matrix data = Cellwise.tabulate(
-                600, 200, (row, col) -> col < 199 ? random.nextGaussian() : random.nextDouble() * (row < 8 ? 400 : 1));
+        Matrix data = Cellwise.tabulate(2000, 400, (row, col) -> {
+            double heavy = row == 0 ? 1 : row < 120 ? random.nextDouble() / 15 : 0;
+            return col < 399 ? (random.nextGaussian()) : heavy;
+        });
         try (MomentSite site = new MomentSite(folder, data)) {
             assertNoFurtherPass(site, List.of(capped(site, 1000)));
         }
