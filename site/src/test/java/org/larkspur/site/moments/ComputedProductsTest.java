@@ -97,7 +97,7 @@ class ComputedProductsTest {
     void aSmallSiteNeedsNoPassForAHeavyTail() {
         Matrix data = Cellwise.tabulate(2000, 400, (row, col) -> {
             double heavy = row == 0 ? 1 : row < 120 ? random.nextDouble() / 15 : 0;
-            return col < 399 ? (random.nextGaussian()) : heavy;
+            return col < 399 ? random.nextGaussian() : heavy;
         });
         try (MomentSite site = new MomentSite(folder, data)) {
             assertNoFurtherPass(site, List.of(capped(site, 1000)));
