@@ -1057,6 +1057,9 @@ One entry for each bug, under its id.
 - [6801](6801-every-answer-is-charged.md) Every answer is charged before it is asked for
 - [6802](6802-a-slow-sites-jobs-give-way.md) A slow site's jobs give way
 - [6803](6803-the-planner-knows-the-widest-table.md) The planner knows the widest table
+- [7200](7200-K19-fit-the-remainder.md) K19: fit the remainder, and guess nothing
+- [7600](7600-the-catalog-shows-what-the-ledger-has.md) The catalog shows what the ledger has
+- [7300](7300-runs-are-compared-by-place.md) The runs' aggregates are compared by their place in the script
 - [7700](7700-followers-relay.md) Followers relay to the leader
 - [7800](7800-a-models-review.md) A model's review, without a new guard
 - [7600](7600-the-catalog-shows-what-the-ledger-has.md) The catalog shows what the ledger has
@@ -1067,3 +1070,4 @@ One entry for each bug, under its id.
 - [7602](7602-a-step-that-is-asked-again.md) A step that is asked again
 - [7401](7401-one-rule-for-two-columns-bins.md) One rule for two columns' bins
 - [7402](7402-a-shape-is-judged-once.md) A sum's shape is judged once
+- [7202](7202-why-a-solver-made-hundreds-of-passes.md) Why a solver made hundreds of passes, and why one repeated its trips
