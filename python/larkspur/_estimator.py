@@ -4,8 +4,10 @@ import inspect
 import json
 import math
 import os
+import re
 from collections.abc import Mapping
 from dataclasses import dataclass
+from datetime import date
 from pathlib import Path
 from typing import Any, ClassVar, NamedTuple, Self
 
@@ -141,6 +143,7 @@ class Estimator(Preparation):
         self.result_ = result
         self._encoders = encoders
         self.left_out_ = _able.left_out()
+        self.as_of_ = dict(result.as_of)
         self.feature_names_in_ = np.array([column.name for column in self._inputs()], dtype=object)
         self.short_names_ = {name: short for name in self.feature_names_in_ if (short := selection.short_name(name))}
         self.n_features_in_ = len(self.feature_names_in_)
@@ -192,6 +195,7 @@ def load(file: str | os.PathLike[str], client: Client | None = None) -> Any:
         model._encoders = [_encoders.from_plain(plain) for plain in saved["encoders"]]
         model._offsets = [_encoders.from_plain(plain) for plain in saved["offsets"]]
         model.left_out_ = []
+        model.as_of_ = dict.fromkeys(saved["fitted"]["provenance_"]["versions"])
         vars(model).update({name: value for name, value in saved["fitted"].items() if name.endswith("_")})
     except (AttributeError, KeyError, TypeError, ValueError) as error:
         raise ValueError(f"{file} is not a saved model: {error}") from None
@@ -205,9 +209,11 @@ def _to_json(value: Any) -> Any:
             return {"array": _to_json(value.tolist()), "dtype": value.dtype.str}
         case np.generic():
             return _to_json(value.item())
+        case date():
+            return {"date": value.isoformat()}
         case float() if not math.isfinite(value):
             return {"float": str(value)}
-        case Mapping() if not all(isinstance(key, str) and key not in ("array", "float", "pairs") for key in value):
+        case Mapping() if not all(isinstance(key, str) and key not in ("array", "date", "float", "pairs") for key in value):
             return {"pairs": _to_json(list(value.items()))}
         case Mapping():
             return {key: _to_json(item) for key, item in value.items()}
@@ -222,6 +228,8 @@ def _from_json(plain: dict[str, Any]) -> Any:
             return np.array(cells, dtype=dtype)
         case {"float": "inf" | "-inf" | "nan" as text}:
             return float(text)
+        case {"date": str(day)} if len(plain) == 1 and re.fullmatch(r"\d{4}-\d\d-\d\d", day):
+            return date.fromisoformat(day)
         case {"pairs": list(pairs)}:
             return dict(pairs)
     return plain

@@ -2,8 +2,9 @@
 
 import difflib
 import re
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from datetime import date
 from typing import Any
 
 
@@ -17,6 +18,8 @@ class Holding:
     version: str | None
     least_lenders: int = 1
     """With how many, itself included, the site wants its rows pooled in a job that leaves some lender out."""
+    as_of: Mapping[str, date] = field(default_factory=dict, hash=False)
+    """The date of the rows that answer a job without a cohort, under "all", and a cohort on each column of segments."""
 
 
 @dataclass(frozen=True)
@@ -44,7 +47,7 @@ class Dataset:
     @staticmethod
     def from_reply(reply: dict[str, Any]) -> "Dataset":
         holdings = [
-            Holding(held["site"], held["first_row"], held["rows"], held.get("version"), held["least_lenders"])
+            Holding(held["site"], held["first_row"], held["rows"], held.get("version"), held["least_lenders"], dates_in(held))
             for held in reply["federation_map"]
         ]
         schema = {name: Column(name) for name in reply["columns"]}
@@ -61,6 +64,10 @@ class Dataset:
     def __repr__(self) -> str:
         sites = self.federation_map[0].site if len(self.federation_map) == 1 else f"{len(self.federation_map)} sites"
         return f"<Dataset {self.name}: {self.rows:,} x {len(self.columns)} at {sites}>"
+
+
+def dates_in(reply: Mapping[str, Any]) -> dict[str, date]:
+    return {name: date.fromisoformat(day) for name, day in reply.get("as_of", {}).items()}
 
 
 def suggestion(name: str, known: Iterable[str]) -> str:

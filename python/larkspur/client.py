@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _able, errors, evidence, stability, summaries, validation
+from . import _able, errors, evidence, freshness, stability, summaries, validation
 from ._coordinators import Coordinators, trusting, urls_in
 from ._lenders import Choice, SomeSites
 from ._sign_in import SignIn
@@ -71,6 +71,7 @@ class Client:
     woe = evidence.woe
     information_values = evidence.information_values
     psi = stability.psi
+    freshness = freshness.freshness
     validate = validation.validate
 
     def __init__(

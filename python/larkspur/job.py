@@ -3,6 +3,7 @@
 import time
 import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from datetime import date
 from functools import cached_property
 from typing import Any
 from urllib.parse import quote
@@ -13,6 +14,7 @@ from . import errors
 from ._coordinators import Coordinators
 from ._labels import Matrix, labelled
 from ._progress import ProgressLine, someone_is_watching
+from .catalog import dates_in
 from .plan import Plan
 from .status import Status
 
@@ -27,6 +29,7 @@ class Result(Mapping[str, Matrix]):
     def __init__(self, job: dict[str, Any], outputs: dict[str, dict[str, Any]]) -> None:
         self.job_id: str = job["id"]
         self.versions: dict[str, str] = job["versions"]
+        self.as_of: dict[str, date | None] = {**dict.fromkeys(self.versions), **dates_in(job)}
         self.estimated_error: dict[str, float] = job["estimated_error"]
         self.printed: list[str] = job["printed"]
         self.stats: dict[str, int] = job["stats"]

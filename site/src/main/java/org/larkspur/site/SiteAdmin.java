@@ -11,7 +11,6 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -21,20 +20,13 @@ import org.larkspur.ingest.ImportException;
 import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.MissingLine;
 import org.larkspur.site.boundary.RecordedLoss;
-import org.larkspur.site.store.DroppedRows;
+import org.larkspur.site.store.PublishRequest;
 import org.larkspur.site.store.Published;
 import org.larkspur.site.store.Secret;
-import org.larkspur.site.store.SiteStore;
 
 /** What a site's operator does to it. Whoever can read the site's secret may publish; nobody else can. */
 public final class SiteAdmin {
     static final String PATH = "/publish";
-
-    /** A request is the folder's absolute path, with this in front if rows may be dropped. */
-    static final String ALLOWING_DROPS = DroppedRows.FLAG + " ";
-
-    /** Or with this, if its rows are to be added to those that are served. */
-    static final String APPENDING = SiteStore.APPEND_FLAG + " ";
 
     private static final Duration RETRY = Duration.ofMillis(200);
     /** A site that was started a moment ago has not opened its port yet. */
@@ -48,17 +40,8 @@ public final class SiteAdmin {
      *
      * @throws ImportException if the site refuses the folder, in which case nothing has changed
      */
-    public static Published publish(SiteConfig config, Path folder, DroppedRows drops) throws IOException {
-        return send(config, drops == DroppedRows.ALLOW ? ALLOWING_DROPS : "", folder);
-    }
-
-    /** The same, for a folder of rows that are to be added to the site's datasets. */
-    public static Published append(SiteConfig config, Path folder) throws IOException {
-        return send(config, APPENDING, folder);
-    }
-
-    private static Published send(SiteConfig config, String flag, Path folder) throws IOException {
-        String request = flag + folder.toAbsolutePath().normalize();
+    public static Published publish(SiteConfig config, PublishRequest asked) throws IOException {
+        String request = RequestText.of(asked);
         long deadline = System.nanoTime() + TIME_TO_LISTEN.toNanos();
         while (true) {
             try {

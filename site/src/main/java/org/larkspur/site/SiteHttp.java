@@ -6,7 +6,6 @@ import static org.larkspur.site.OperatorPages.TEXT;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.InvalidPathException;
-import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Map;
@@ -16,8 +15,8 @@ import org.larkspur.ingest.ImportException;
 import org.larkspur.protocol.ProtocolVersion;
 import org.larkspur.site.OperatorPages.Reply;
 import org.larkspur.site.policy.ExposedColumns;
-import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Pin;
+import org.larkspur.site.store.PublishRequest;
 import org.larkspur.site.store.Published;
 import org.larkspur.site.store.SiteStore;
 
@@ -99,7 +98,11 @@ final class SiteHttp implements AutoCloseable {
         }
         try {
             SiteStore store = running.get().store();
-            Published published = carryOut(body, store);
+            PublishRequest asked = RequestText.parse(body);
+            Published published = store.publish(asked);
+            if (asked.dryRun()) {
+                return new Reply(HttpURLConnection.HTTP_OK, TEXT, published.version() + "\n" + published.summary());
+            }
             Optional<String> behind = store.behind();
             if (behind.isPresent()) {
                 return new Reply(
@@ -125,16 +128,6 @@ final class SiteHttp implements AutoCloseable {
         } catch (IOException e) {
             return new Reply(HttpURLConnection.HTTP_INTERNAL_ERROR, TEXT, e.toString());
         }
-    }
-
-    private static Published carryOut(String request, SiteStore store) throws IOException {
-        if (request.startsWith(SiteAdmin.APPENDING)) {
-            return store.append(Path.of(request.substring(SiteAdmin.APPENDING.length())));
-        } else if (request.startsWith(SiteAdmin.ALLOWING_DROPS)) {
-            return store.publishAndReport(
-                    Path.of(request.substring(SiteAdmin.ALLOWING_DROPS.length())), DroppedRows.ALLOW);
-        }
-        return store.publishAndReport(Path.of(request), DroppedRows.REFUSE);
     }
 
     private boolean isProof(String proof, String body) throws IOException {

@@ -38,7 +38,8 @@ import org.larkspur.site.boundary.MissingLine;
 import org.larkspur.site.boundary.RecordedLoss;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.policy.SitePolicy;
-import org.larkspur.site.store.DroppedRows;
+import org.larkspur.site.store.PublishRequest;
+import org.larkspur.site.store.PublishRequest.Mode;
 import org.larkspur.site.store.Published;
 
 /** A site as its operator meets it: a process, with no coordinator in reach. */
@@ -90,7 +91,7 @@ class SiteMainTest {
     @Test
     void publishesAndStillServesThatVersionAfterAKillAndALostDisk() throws Exception {
         Process site = start();
-        Published published = SiteAdmin.publish(config, loans("next", 2), DroppedRows.REFUSE);
+        Published published = SiteAdmin.publish(config, PublishRequest.of(loans("next", 2), Mode.REPLACE));
         assertThat(published.summary())
                 .isEqualTo(
                         "Replaced: loans (100 rows before, 100 now: 0 dropped, 0 added, 100 changed), 100 rows read");
@@ -119,9 +120,9 @@ class SiteMainTest {
         Path next = loans("next", 2);
         Files.move(next.resolve("loans.csv"), next.resolve("margins.csv"));
 
-        assertThatThrownBy(() -> SiteAdmin.publish(config, next, DroppedRows.REFUSE))
+        assertThatThrownBy(() -> SiteAdmin.publish(config, PublishRequest.of(next, Mode.REPLACE)))
                 .hasMessageContaining("no leading coordinator has confirmed its new datasets");
-        assertThat(SiteAdmin.publish(config, loans("later", 3), DroppedRows.REFUSE)
+        assertThat(SiteAdmin.publish(config, PublishRequest.of(loans("later", 3), Mode.REPLACE))
                         .summary())
                 .doesNotContain("margins");
     }
@@ -129,7 +130,7 @@ class SiteMainTest {
     @Test
     void doesNotServeAStoreThatWasMadeBeforeTheLogWasPutBack() throws Exception {
         Process site = start();
-        SiteAdmin.publish(config, loans("next", 2), DroppedRows.REFUSE);
+        SiteAdmin.publish(config, PublishRequest.of(loans("next", 2), Mode.REPLACE));
         site.destroy();
         site.waitFor();
         new RecordedLoss(config.site(), config.boundaryLog(), config.boundaryLogCopy())
@@ -153,7 +154,7 @@ class SiteMainTest {
 
         Files.writeString(rows, sound);
         start();
-        assertThat(SiteAdmin.publish(config, loans("next", 2), DroppedRows.REFUSE)
+        assertThat(SiteAdmin.publish(config, PublishRequest.of(loans("next", 2), Mode.REPLACE))
                         .summary())
                 .isEqualTo(
                         "Replaced: loans (100 rows before, 100 now: 0 dropped, 0 added, 100 changed), 100 rows read");
@@ -164,7 +165,7 @@ class SiteMainTest {
         start();
         Path bad = loans("bad", 2);
         Files.writeString(bad.resolve("loans.csv"), "7,3\n", StandardOpenOption.APPEND);
-        assertThatThrownBy(() -> SiteAdmin.publish(config, bad, DroppedRows.REFUSE))
+        assertThatThrownBy(() -> SiteAdmin.publish(config, PublishRequest.of(bad, Mode.REPLACE)))
                 .isInstanceOf(ImportException.class)
                 .hasMessageStartingWith(bad.resolve("loans.csv") + ": column 'key' has a duplicate");
 

@@ -1,7 +1,9 @@
 package org.larkspur.algebra.catalog;
 
+import java.time.LocalDate;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -110,6 +113,18 @@ public final class Catalog {
 
     public Collection<FederationMap> datasets() {
         return Collections.unmodifiableCollection(maps.values());
+    }
+
+    /** For each site that has dated any of these datasets, the earliest of those dates. */
+    public SortedMap<SiteId, LocalDate> asOf() {
+        SortedMap<SiteId, LocalDate> dates = new TreeMap<>();
+        maps.values().stream()
+                .flatMap(map -> map.holdings().stream())
+                .forEach(holding -> holding.freshness()
+                        .asOf()
+                        .ifPresent(day ->
+                                dates.merge(holding.site(), day, BinaryOperator.minBy(Comparator.naturalOrder()))));
+        return dates;
     }
 
     /** Whether the other says the same of each of these datasets, and of the sites that hold them. */

@@ -20,6 +20,7 @@ import org.larkspur.algebra.id.SiteId;
  * @param meanKeyRest what a double cannot hold of that, which for keys of 16 digits or more may be all that two sites differ in
  * @param currencies the units of its columns, as in {@link Currencies}
  * @param links if the dataset is linked, the lenders' ranges that make it up, in order
+ * @param freshness the dates that its owner has stated
  */
 public record Holding(
         SiteId site,
@@ -30,10 +31,25 @@ public record Holding(
         long meanKeyRest,
         KeyDigest keys,
         Map<String, String> currencies,
-        List<RowAlignment.Linked> links) {
+        List<RowAlignment.Linked> links,
+        Freshness freshness) {
     public Holding {
         currencies = Map.copyOf(currencies);
         links = List.copyOf(links);
+    }
+
+    /** For a dataset without dates. */
+    public Holding(
+            SiteId site,
+            DatasetName dataset,
+            Schema schema,
+            long rows,
+            double meanKey,
+            long meanKeyRest,
+            KeyDigest keys,
+            Map<String, String> currencies,
+            List<RowAlignment.Linked> links) {
+        this(site, dataset, schema, rows, meanKey, meanKeyRest, keys, currencies, links, Freshness.UNDATED);
     }
 
     /** For a dataset that is not linked. */
@@ -77,7 +93,11 @@ public record Holding(
     }
 
     public Holding withSchema(Schema other) {
-        return new Holding(site, dataset, other, rows, meanKey, meanKeyRest, keys, currencies, links);
+        return new Holding(site, dataset, other, rows, meanKey, meanKeyRest, keys, currencies, links, freshness);
+    }
+
+    public Holding with(Freshness dates) {
+        return new Holding(site, dataset, schema, rows, meanKey, meanKeyRest, keys, currencies, links, dates);
     }
 
     /**
@@ -103,7 +123,7 @@ public record Holding(
                     .plus(new KeyDigest(
                             HexFormat.fromHexDigitsToLong(name, 0, 16), HexFormat.fromHexDigitsToLong(name, 16, 32)));
         }
-        return new Holding(site, dataset, schema, first, 0, 0, sum, currencies, placed);
+        return new Holding(site, dataset, schema, first, 0, 0, sum, currencies, placed, freshness);
     }
 
     public boolean isLinked() {

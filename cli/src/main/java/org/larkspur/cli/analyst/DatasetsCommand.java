@@ -3,6 +3,7 @@ package org.larkspur.cli.analyst;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.stream.Collectors;
+import org.larkspur.algebra.catalog.Freshness;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Printing;
 import org.larkspur.cli.Subcommand;
@@ -72,7 +73,7 @@ public final class DatasetsCommand extends Subcommand {
 
     /** Positions count from 1, as they do in a script. */
     private static TextTable federationMap(JsonNode dataset) {
-        TextTable table = new TextTable("SITE", "ROWS", "POSITIONS", "VERSION");
+        TextTable table = new TextTable("SITE", "ROWS", "POSITIONS", "VERSION", "AS OF");
         for (JsonNode range : dataset.path("federation_map")) {
             long first = range.path("first_row").asLong();
             long rows = range.path("rows").asLong();
@@ -80,7 +81,8 @@ public final class DatasetsCommand extends Subcommand {
                     range.path("site").asText(),
                     rows,
                     (first + 1) + ":" + (first + rows),
-                    range.path("version").asText());
+                    range.path("version").asText(),
+                    range.path("as_of").path(Freshness.ALL).asText());
         }
         return table;
     }

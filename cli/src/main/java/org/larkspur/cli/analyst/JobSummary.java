@@ -8,7 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.AxisNames;
 import org.larkspur.algebra.LarkspurException;
@@ -95,7 +98,22 @@ final class JobSummary {
         }
         if (json) {
             out().println(Json.pretty(job));
+        } else if (!job.path("as_of").isEmpty()) {
+            spec.commandLine().getErr().println("Rows as of " + datesIn(job) + ".");
         }
+    }
+
+    /** Such as "2025-02-28 at lender-07; 2025-03-31 at lender-01, lender-02", or the one date of all. */
+    private static String datesIn(ObjectNode job) {
+        SortedMap<String, List<String>> sites = new TreeMap<>();
+        job.path("versions")
+                .fieldNames()
+                .forEachRemaining(site -> sites.computeIfAbsent(
+                                job.path("as_of").path(site).asText("no stated date"), _ -> new ArrayList<>())
+                        .add(site));
+        return sites.entrySet().stream()
+                .map(day -> day.getKey() + (sites.size() > 1 ? " at " + String.join(", ", day.getValue()) : ""))
+                .collect(Collectors.joining("; "));
     }
 
     private PrintWriter out() {

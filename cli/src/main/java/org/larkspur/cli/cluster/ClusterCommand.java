@@ -5,12 +5,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.larkspur.cli.CommandBase;
 import org.larkspur.cli.Json;
 import org.larkspur.cli.Printing;
 import org.larkspur.cli.PublishOptions;
 import org.larkspur.cli.TextTable;
-import org.larkspur.site.store.Published;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -51,14 +51,12 @@ public final class ClusterCommand extends CommandBase {
             @Mixin FolderOption dir,
             @Mixin PublishOptions options,
             @Parameters(paramLabel = "SITE") String site,
-            @Parameters(paramLabel = "FOLDER") Path source)
+            @Parameters(paramLabel = "FOLDER", arity = "0..1") Optional<Path> source)
             throws IOException, InterruptedException {
         PublishVersion publication =
                 new PublishVersion(dir.folder(), dir.cluster().layout(), site);
         dir.cluster().migrate(err());
-        Published published = publication.publish(source, options);
-        out().println(site + " now serves version " + published.version() + ".");
-        out().println(published.summary());
+        options.report(site + " now serves", publication.publish(source, options));
         new AwaitLinks(dir.folder()).andReportTo(err());
     }
 

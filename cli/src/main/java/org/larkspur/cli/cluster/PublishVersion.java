@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
@@ -25,14 +26,16 @@ record PublishVersion(RunFolder folder, ClusterLayout layout, String site) {
     }
 
     /** The site keeps copies, so the caller may write its next version over the same files. */
-    Published publish(Path source, PublishOptions options) throws IOException, InterruptedException {
-        if (!Files.isDirectory(source)) {
-            throw new CommandFailure(Exit.USAGE, source + " is not a folder");
+    Published publish(Optional<Path> source, PublishOptions options) throws IOException, InterruptedException {
+        if (source.isPresent() && !Files.isDirectory(source.get())) {
+            throw new CommandFailure(Exit.USAGE, source.get() + " is not a folder");
         }
         try {
             Published published =
                     options.publish(SiteConfig.read(folder.node(site).config()), source);
-            awaitAnnouncement(published.version());
+            if (!options.isDryRun()) {
+                awaitAnnouncement(published.version());
+            }
             return published;
         } catch (ImportException refused) {
             throw new CommandFailure(refused.getMessage());

@@ -2,6 +2,7 @@ package org.larkspur.cli.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +13,11 @@ import org.larkspur.cli.DefaultPolicy;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.Subcommand;
 import org.larkspur.cli.generate.Keys;
+import org.larkspur.site.SiteAdmin;
+import org.larkspur.site.SiteConfig;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.store.PublishRequest;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -89,6 +93,12 @@ final class UpCommand extends Subcommand {
                     "Every site's policy, from now on. Default: only the library may read your files, and any script may read generated rows. See docs/local-cluster.md.")
     private Optional<Path> policyFile = Optional.empty();
 
+    @Option(
+            names = PublishRequest.AS_OF_FLAG,
+            paramLabel = "DATE",
+            description = "The day of a new cluster's first data, such as 2024-12-31. Results name it.")
+    private Optional<LocalDate> asOf = Optional.empty();
+
     private boolean linking;
 
     private static final class Source {
@@ -144,6 +154,9 @@ final class UpCommand extends Subcommand {
                     dealers.orElse(wantsADealer && allowMaskedJoins ? 1 : 0),
                     policy.orElse(source.origin().defaultPolicy()));
             startup.create(bootstrap, conditionsOver(ClusterSettings.STAND_IN));
+            if (asOf.isPresent()) {
+                date(asOf.get());
+            }
         }
         new AwaitLinks(dir.folder()).andReportTo(err());
         out().printf(
@@ -155,6 +168,12 @@ final class UpCommand extends Subcommand {
                             "Its sites admit any script, so whoever has a token can read their rows. A real site admits only approved scripts.");
         } else if (policy.isEmpty()) {
             out().println("Its sites admit only the library and approved scripts. " + DefaultPolicy.HOW_TO_ADMIT_MORE);
+        }
+    }
+
+    private void date(LocalDate day) throws IOException {
+        for (String site : dir.cluster().layout().sites()) {
+            SiteAdmin.publish(SiteConfig.read(dir.folder().node(site).config()), PublishRequest.dating(day));
         }
     }
 

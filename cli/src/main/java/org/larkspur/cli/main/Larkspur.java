@@ -1,9 +1,11 @@
 package org.larkspur.cli.main;
 
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.algebra.ByteSize;
 import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.Dates;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.analyst.AnchorCommand;
 import org.larkspur.cli.analyst.ApproveCommand;
@@ -112,6 +114,7 @@ public final class Larkspur {
                 .exitCodeListHeading("%nExit codes:%n")
                 .exitCodeList(Exit.meanings());
         return larkspur.registerConverter(ByteSize.class, ByteSize::parse)
+                .registerConverter(LocalDate.class, Dates::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler(Larkspur::report);

@@ -13,6 +13,7 @@ import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.FederationMap;
+import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.LinkState;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.id.DataVersion;
@@ -54,7 +55,13 @@ final class ConsortiumRoutes {
     }
 
     /** Positions count from 0. Mean keys and key digests stay with the coordinator. */
-    private record Range(String site, String version, long firstRow, long rows, int leastLenders) {}
+    private record Range(
+            String site,
+            String version,
+            long firstRow,
+            long rows,
+            int leastLenders,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> asOf) {}
 
     private record Site(
             String name,
@@ -191,6 +198,12 @@ final class ConsortiumRoutes {
                 .toList();
     }
 
+    private static Map<String, String> datesOf(Holding holding) {
+        Map<String, String> dates = new TreeMap<>();
+        holding.freshness().byView().forEach((view, day) -> dates.put(view, day.toString()));
+        return dates;
+    }
+
     private static Dataset describe(FederationMap map, Catalog catalog, Map<String, String> versions) {
         List<Range> ranges = map.holdings().stream()
                 .map(holding -> new Range(
@@ -198,7 +211,8 @@ final class ConsortiumRoutes {
                         versions.get(holding.site().name()),
                         map.firstRowAt(holding.site()),
                         holding.rows(),
-                        catalog.leastLenders(holding.site())))
+                        catalog.leastLenders(holding.site()),
+                        datesOf(holding)))
                 .toList();
         List<String> sameKeys = catalog.datasets().stream()
                 .filter(other -> !other.dataset().equals(map.dataset()) && other.hasKeysOf(map))

@@ -2,6 +2,7 @@ package org.larkspur.coordinator.jobs;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,6 +19,7 @@ import org.larkspur.coordinator.recovery.TimeSpent;
  * @param error null unless the job has failed
  * @param seconds null unless a leader has timed the attempt
  * @param datasets those that it pinned; empty if the stored report does not say
+ * @param asOf the dates of the versions, where they have any
  */
 public record AttemptReport(
         SortedMap<String, String> versions,
@@ -26,13 +28,15 @@ public record AttemptReport(
         List<String> printed,
         JobError error,
         TimeSpent seconds,
-        List<String> datasets) {
+        List<String> datasets,
+        Map<String, String> asOf) {
     public AttemptReport {
         datasets = Objects.requireNonNullElse(datasets, List.of());
+        asOf = Objects.requireNonNullElse(asOf, Map.of());
     }
 
     static final AttemptReport BLANK = new AttemptReport(
-            new TreeMap<>(), new Stats(0, 0, 0, 0, 0, 0), List.of(), List.of(), null, null, List.of());
+            new TreeMap<>(), new Stats(0, 0, 0, 0, 0, 0), List.of(), List.of(), null, null, List.of(), Map.of());
 
     private static final int MAX_PRINTED_CHARACTERS = 200_000;
 
@@ -55,7 +59,7 @@ public record AttemptReport(
     static AttemptReport of(RecoveryLog log) {
         Federation.Traffic traffic = log.traffic();
         Stats stats = new Stats(traffic.roundTrips(), traffic.bytesFromSites(), traffic.bytesToSites(), 0, 0, 0);
-        return new AttemptReport(log.versions(), stats, List.of(), List.of(), null, null, log.datasets());
+        return new AttemptReport(log.versions(), stats, List.of(), List.of(), null, null, log.datasets(), log.asOf());
     }
 
     AttemptReport completed(JobResult result) {
@@ -75,15 +79,15 @@ public record AttemptReport(
                 loop.passes(),
                 loop.evaluations(),
                 loop.iterations());
-        return new AttemptReport(versions, whole, described, abridge(result.printed()), null, null, datasets);
+        return new AttemptReport(versions, whole, described, abridge(result.printed()), null, null, datasets, asOf);
     }
 
     AttemptReport failed(JobError failure) {
-        return new AttemptReport(versions, stats, List.of(), List.of(), failure, null, datasets);
+        return new AttemptReport(versions, stats, List.of(), List.of(), failure, null, datasets, asOf);
     }
 
     AttemptReport timed(TimeSpent spent) {
-        return new AttemptReport(versions, stats, outputs, printed, error, spent, datasets);
+        return new AttemptReport(versions, stats, outputs, printed, error, spent, datasets, asOf);
     }
 
     private static List<String> abridge(List<String> lines) {

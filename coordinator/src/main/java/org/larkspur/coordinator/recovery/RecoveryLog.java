@@ -175,6 +175,7 @@ public final class RecoveryLog implements AutoCloseable {
         state.setProtocol(ProtocolVersion.CURRENT).clearUnpinned().clearDatasets();
         read.stream().map(DatasetName::name).sorted().forEach(state::addDatasets);
         opened.versions().forEach((site, version) -> state.putVersions(site.name(), version.name()));
+        opened.catalog().asOf().forEach((site, day) -> state.putAsOf(site.name(), day.toString()));
         federation = opened;
         return wasUnpinned;
     }
@@ -253,6 +254,11 @@ public final class RecoveryLog implements AutoCloseable {
     /** Empty until the attempt has pinned any. */
     public synchronized SortedMap<String, String> versions() {
         return new TreeMap<>(state.getVersionsMap());
+    }
+
+    /** The dates of those versions, where they have any. */
+    public synchronized SortedMap<String, String> asOf() {
+        return new TreeMap<>(state.getAsOfMap());
     }
 
     /** Under all the attempt's leaders. */

@@ -3,6 +3,7 @@ package org.larkspur.protocol.codec;
 import static org.larkspur.protocol.codec.Messages.require;
 
 import com.google.protobuf.ByteString;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.catalog.Freshness;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.LinkTerms;
@@ -76,7 +78,8 @@ public record Announcement(
                     holding.getMeanKeyRest(),
                     new KeyDigest(holding.getKeysHigh(), holding.getKeysLow()),
                     holding.getCurrenciesMap(),
-                    Links.rangesOf(holding)));
+                    Links.rangesOf(holding),
+                    freshnessOf(holding)));
         }
         List<Withheld> withheld = announcement.getWithheldList().stream()
                 .map(part -> new Withheld(site, new DatasetName(part.getDataset()), Refusal.valueOf(part.getReason())))
@@ -271,11 +274,24 @@ public record Announcement(
                 .putAllTypes(typesOf(holding.schema()))
                 .putAllCurrencies(new TreeMap<>(holding.currencies()))
                 .addAllLinks(holding.links().stream().map(Links::encode).toList())
+                .putAllAsOf(daysOf(holding.freshness()))
                 .setRows(holding.rows())
                 .setMeanKey(holding.meanKey())
                 .setMeanKeyRest(holding.meanKeyRest())
                 .setKeysHigh(holding.keys().high())
                 .setKeysLow(holding.keys().low());
+    }
+
+    private static Freshness freshnessOf(Wire.Holding holding) {
+        Map<String, LocalDate> dates = new HashMap<>();
+        holding.getAsOfMap().forEach((view, day) -> dates.put(view, LocalDate.ofEpochDay(day)));
+        return new Freshness(dates);
+    }
+
+    private static Map<String, Integer> daysOf(Freshness freshness) {
+        Map<String, Integer> days = new TreeMap<>();
+        freshness.byView().forEach((view, day) -> days.put(view, Math.toIntExact(day.toEpochDay())));
+        return days;
     }
 
     private static Schema schemaOf(Wire.Holding holding) {

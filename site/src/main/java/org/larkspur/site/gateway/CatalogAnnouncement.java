@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.larkspur.algebra.catalog.Freshness;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.catalog.MaskedTerms;
@@ -29,9 +30,14 @@ record CatalogAnnouncement(
         Optional<MaskedTerms> masked,
         boolean needsApprovals,
         int leastLenders,
-        LinkTerms links) {
+        LinkTerms links,
+        Map<DatasetName, Freshness> dates) {
     static CatalogAnnouncement of(
-            Snapshot snapshot, SitePolicy policy, Optional<MaskedTerms> masked, Set<LinkTerms.Failure> failures) {
+            Snapshot snapshot,
+            SitePolicy policy,
+            Optional<MaskedTerms> masked,
+            Set<LinkTerms.Failure> failures,
+            Map<DatasetName, Freshness> dates) {
         List<Holding> holdings = new ArrayList<>();
         List<Withheld> withheld = new ArrayList<>();
         for (Table table : new TreeMap<>(snapshot.tables()).values()) {
@@ -39,7 +45,7 @@ record CatalogAnnouncement(
             policy.objectionTo(holding)
                     .ifPresentOrElse(
                             reason -> withheld.add(new Withheld(holding.site(), holding.dataset(), reason)),
-                            () -> holdings.add(holding));
+                            () -> holdings.add(holding.with(dates.getOrDefault(holding.dataset(), Freshness.UNDATED))));
         }
         Map<DatasetName, DatasetName> follows = new HashMap<>(policy.follows());
         follows.keySet().removeIf(dataset -> !snapshot.tables().containsKey(dataset) || !policy.admits(dataset));
@@ -51,12 +57,14 @@ record CatalogAnnouncement(
                 masked,
                 policy.needsApprovals(),
                 LenderCount.least(policy),
-                links);
+                links,
+                dates);
     }
 
     /** Without the holdings, which may be large, and follow from the rest. */
     CatalogAnnouncement outline() {
-        return new CatalogAnnouncement(version, List.of(), withheld, masked, needsApprovals, leastLenders, links);
+        return new CatalogAnnouncement(
+                version, List.of(), withheld, masked, needsApprovals, leastLenders, links, dates);
     }
 
     Announcement announced(LogHead head, PublicationState publication) {

@@ -227,7 +227,8 @@ final class Session {
     }
 
     private CatalogAnnouncement announcementOf(Snapshot snapshot) {
-        return CatalogAnnouncement.of(snapshot, attempts.policy(), masked.terms(), site.failedLinks());
+        return CatalogAnnouncement.of(
+                snapshot, attempts.policy(), masked.terms(), site.failedLinks(), site.freshnessOf(snapshot.version()));
     }
 
     private void open(Wire.Open open) {

@@ -2,12 +2,15 @@ package org.larkspur.site.gateway;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.catalog.Freshness;
 import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.protocol.codec.NumberedVersion;
 import org.larkspur.site.boundary.BoundaryLog;
 import org.larkspur.site.boundary.LogHead;
@@ -87,6 +90,10 @@ final class SiteStatus {
 
     Set<LinkTerms.Failure> failedLinks() {
         return store.linking().failures();
+    }
+
+    Map<DatasetName, Freshness> freshnessOf(DataVersion version) {
+        return store.freshnessOf(version);
     }
 
     LedgerWitness ledger() {

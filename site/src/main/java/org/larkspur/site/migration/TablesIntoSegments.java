@@ -249,7 +249,8 @@ final class TablesIntoSegments {
                     entry.part().currencies(),
                     entry.name(),
                     "",
-                    People.UNCOUNTED));
+                    People.UNCOUNTED,
+                    ""));
         }
         return parts;
     }

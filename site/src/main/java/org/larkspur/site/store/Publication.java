@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.time.LocalDate;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.larkspur.algebra.catalog.Freshness;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 
@@ -24,6 +26,7 @@ public record Publication(DataVersion version, List<Part> parts) {
      * @param alias what stands for the table in a version's name, if not its own name: a migrated table keeps its versions so
      * @param history the text of its {@link RowHistory}; empty until it is published, or if none was recorded
      * @param people what the site has counted of its rows' borrowers, and whether it belongs to a link
+     * @param asOf the day that its owner has stated for its rows, in ISO 8601, or empty
      */
     public record Part(
             DatasetName dataset,
@@ -34,16 +37,18 @@ public record Publication(DataVersion version, List<Part> parts) {
             @JsonInclude(JsonInclude.Include.NON_EMPTY) String history,
 
             @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = People.Uncounted.class)
-            People people) {
+            People people,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String asOf) {
         public Part {
             currencies = Collections.unmodifiableMap(new TreeMap<>(currencies));
         }
 
         public Part(DatasetName dataset, TableId table, String schema, Map<String, String> currencies) {
-            this(dataset, table, schema, currencies, "", "", People.UNCOUNTED);
+            this(dataset, table, schema, currencies, "", "", People.UNCOUNTED, "");
         }
 
-        /** Only the currencies, the alias, the history and the people may be left out. */
+        /** Only the currencies, the alias, the history, the people and the date may be left out. */
         @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
         public static Part read(JsonNode json) {
             return new Part(
@@ -56,7 +61,8 @@ public record Publication(DataVersion version, List<Part> parts) {
                                     column -> column.getValue().asText())),
                     json.path("alias").asText(),
                     json.path("history").asText(),
-                    People.read(json.path("people")));
+                    People.read(json.path("people")),
+                    json.path("as_of").asText());
         }
 
         /** With the alias that the dataset's same table has among those parts. */
@@ -64,20 +70,36 @@ public record Publication(DataVersion version, List<Part> parts) {
             return known.stream()
                     .filter(part -> part.dataset.equals(dataset) && part.table.equals(table))
                     .findFirst()
-                    .map(part -> new Part(dataset, table, schema, currencies, part.alias, history, people))
+                    .map(part -> new Part(dataset, table, schema, currencies, part.alias, history, people, asOf))
                     .orElse(this);
         }
 
         Part with(RowHistory rows) {
-            return new Part(dataset, table, schema, currencies, alias, rows.text(), people);
+            return new Part(dataset, table, schema, currencies, alias, rows.text(), people, asOf);
         }
 
         Part withUnits(Map<String, String> units) {
-            return new Part(dataset, table, schema, units, alias, history, people);
+            return new Part(dataset, table, schema, units, alias, history, people, asOf);
         }
 
         Part with(People counted) {
-            return new Part(dataset, table, schema, currencies, alias, history, counted);
+            return new Part(dataset, table, schema, currencies, alias, history, counted, asOf);
+        }
+
+        Part dated(Optional<LocalDate> day) {
+            return new Part(
+                    dataset,
+                    table,
+                    schema,
+                    currencies,
+                    alias,
+                    history,
+                    people,
+                    day.map(LocalDate::toString).orElse(""));
+        }
+
+        Optional<LocalDate> date() {
+            return Optional.of(asOf).filter(day -> !day.isEmpty()).map(LocalDate::parse);
         }
 
         /** A program can give its rows again, and they may be too many to hold twice. */
@@ -102,6 +124,14 @@ public record Publication(DataVersion version, List<Part> parts) {
     /** Those that its owner has delivered, without the tables that the site has made for links. */
     List<Part> ownParts() {
         return parts.stream().filter(part -> part.people().link().isEmpty()).toList();
+    }
+
+    /** Of the datasets that have one. */
+    Map<DatasetName, Freshness> dates() {
+        Map<DatasetName, Freshness> dates = new TreeMap<>();
+        parts.forEach(part ->
+                part.date().ifPresent(day -> dates.put(part.dataset(), new Freshness(Map.of(Freshness.ALL, day)))));
+        return dates;
     }
 
     Optional<Part> part(DatasetName dataset) {

@@ -12,33 +12,35 @@ import org.larkspur.algebra.id.DatasetName;
 public record Published(DataVersion version, String summary) {
     /** @param read how many rows the folder has for each of its datasets */
     static Published of(
-            DataVersion version,
-            List<DatasetChange> changes,
-            Map<DatasetName, Long> read,
-            List<String> strays,
-            boolean appended) {
+            Publisher.Ready ready, Map<DatasetName, Long> read, List<String> strays, PublishRequest request) {
         List<String> lines = new ArrayList<>();
-        for (DatasetChange change : changes) {
-            String line = "%s: %s (%s)"
-                    .formatted(outcomeOf(change, read.keySet(), appended), change.dataset(), change.counts());
-            lines.add(
-                    read.containsKey(change.dataset())
-                            ? line + String.format(Locale.ROOT, ", %,d rows read", read.get(change.dataset()))
-                            : line);
+        for (DatasetChange change : ready.changes()) {
+            StringBuilder line = new StringBuilder("%s: %s (%s)"
+                    .formatted(outcomeOf(change, read.keySet(), request), change.dataset(), change.counts()));
+            if (read.containsKey(change.dataset())) {
+                line.append(String.format(Locale.ROOT, ", %,d rows read", read.get(change.dataset())));
+            }
+            ready.publication()
+                    .part(change.dataset())
+                    .flatMap(Publication.Part::date)
+                    .ifPresent(day -> line.append(", as of " + day));
+            lines.add(line.toString());
             change.lostColumns().forEach(loss -> lines.add("  Warning: " + loss));
         }
         if (!strays.isEmpty()) {
             lines.add("Not read: " + String.join(", ", strays));
         }
-        return new Published(version, String.join("\n", lines));
+        return new Published(ready.publication().version(), String.join("\n", lines));
     }
 
-    private static String outcomeOf(DatasetChange change, Set<DatasetName> delivered, boolean appended) {
-        if (!delivered.contains(change.dataset())) {
+    private static String outcomeOf(DatasetChange change, Set<DatasetName> delivered, PublishRequest request) {
+        if (request.folder().isEmpty()) {
+            return "Dated";
+        } else if (!delivered.contains(change.dataset())) {
             return "Not in the folder, and served as before";
         } else if (change.before().isEmpty()) {
             return "Added";
-        } else if (appended) {
+        } else if (request.mode() == PublishRequest.Mode.APPEND) {
             return change.keepsItsTable() ? "Not appended, since it has these very rows already" : "Appended to";
         }
         return change.keepsItsTable() ? "The same rows as before" : "Replaced";

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
+import org.larkspur.algebra.catalog.Freshness;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
@@ -23,6 +24,7 @@ import org.larkspur.protocol.codec.NumberedVersion;
 import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.store.Publication.Part;
+import org.larkspur.site.store.PublishRequest.Mode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -184,7 +186,7 @@ public final class SiteStore implements AutoCloseable {
     }
 
     private void publishLinks(Linking.Tables tables) throws IOException {
-        publish(_ -> tables.make(), _ -> {});
+        publish(_ -> tables.make(), _ -> {}, false);
     }
 
     /** For what it announces. To read its blocks, pin it. */
@@ -262,6 +264,15 @@ public final class SiteStore implements AutoCloseable {
         return versions.publications().stream().map(Publication::version).toList();
     }
 
+    /** The days that the owner has stated for that version's datasets. */
+    public Map<DatasetName, Freshness> freshnessOf(DataVersion version) {
+        return versions.publications().stream()
+                .filter(held -> held.version().equals(version.whole()))
+                .findAny()
+                .map(Publication::dates)
+                .orElse(Map.of());
+    }
+
     /** The listener runs on the publisher's thread, once the new version is current. */
     public void onPublish(Runnable listener) {
         listeners.add(listener);
@@ -274,15 +285,32 @@ public final class SiteStore implements AutoCloseable {
 
     /** The same, with what became of each dataset. */
     public Published publishAndReport(Path folder, DroppedRows drops) throws IOException {
-        return publishFolder(folder, drops, false);
+        return publish(PublishRequest.of(folder, drops == DroppedRows.ALLOW ? Mode.REPLACE_WITH_DROPS : Mode.REPLACE));
     }
 
     /** Adds the rows of all of a folder's datasets to those that are served, or of none. To repeat it changes nothing. */
     public Published append(Path folder) throws IOException {
-        return publishFolder(folder, DroppedRows.REFUSE, true);
+        return publish(PublishRequest.of(folder, Mode.APPEND));
     }
 
-    private Published publishFolder(Path folder, DroppedRows drops, boolean append) throws IOException {
+    public Published publish(PublishRequest request) throws IOException {
+        return request.folder().isPresent() ? publishFolder(request.folder().get(), request) : redate(request);
+    }
+
+    private Published redate(PublishRequest request) throws IOException {
+        disks.lock();
+        try {
+            Publication served = versions.publications().getLast();
+            List<Part> parts = new DateRule(request, served).dated(served.ownParts());
+            return Published.of(publish(_ -> parts, _ -> {}, request.dryRun()), Map.of(), List.of(), request);
+        } finally {
+            disks.unlock();
+        }
+    }
+
+    private Published publishFolder(Path folder, PublishRequest request) throws IOException {
+        boolean append = request.mode() == Mode.APPEND;
+        DroppedRows drops = request.mode().drops();
         SourceStamps stamps = SourceStamps.of(folder);
         disks.lock();
         try {
@@ -305,10 +333,10 @@ public final class SiteStore implements AutoCloseable {
                         append ? importer.first(folder, Set.of()) : importer.next(folder, drops));
                 parts.forEach(part ->
                         read.put(part.dataset(), directory.table(part.table()).rows()));
-                return append ? appender.append(sources, parts, served) : parts;
+                return new DateRule(request, served).dated(append ? appender.append(sources, parts, served) : parts);
             };
-            List<DatasetChange> changes = publish(delivery, found -> drops.check(found, folder));
-            return Published.of(current().version(), changes, read, strays, append);
+            Publisher.Ready ready = publish(delivery, found -> drops.check(found, folder), request.dryRun());
+            return Published.of(ready, read, strays, request);
         } finally {
             disks.unlock();
         }
@@ -317,7 +345,7 @@ public final class SiteStore implements AutoCloseable {
     public DataVersion publish(Map<DatasetName, RowSource> datasets) throws IOException {
         disks.lock();
         try {
-            publish(_ -> importer.fromMemory(datasets), _ -> {});
+            publish(_ -> importer.fromMemory(datasets), _ -> {}, false);
             return current().version();
         } finally {
             disks.unlock();
@@ -413,10 +441,10 @@ public final class SiteStore implements AutoCloseable {
     private void publishFirst(Delivery delivery, List<UnlistedTable> unlisted) throws IOException {
         UnlistedTables earlier = UnlistedTables.in(settings.folder(), directory, archive, unlisted);
         recorder.spareUntilServing(earlier.lists());
-        publish(_ -> earlier.requireMostRowsKept(delivery.to(this), directory), _ -> {});
+        publish(_ -> earlier.requireMostRowsKept(delivery.to(this), directory), _ -> {}, false);
     }
 
-    private List<DatasetChange> publish(Delivery delivery, Publisher.LossCheck drops) throws IOException {
+    private Publisher.Ready publish(Delivery delivery, Publisher.LossCheck drops, boolean dryRun) throws IOException {
         disks.lock();
         try {
             if (closed) {
@@ -429,6 +457,9 @@ public final class SiteStore implements AutoCloseable {
                             linking.completed(delivery.to(this)),
                             missed.get().map(NumberedVersion::version),
                             drops);
+            if (dryRun) {
+                return ready;
+            }
             Publication next = ready.publication();
             if (!served.isEmpty()) {
                 catchUp();
@@ -444,7 +475,7 @@ public final class SiteStore implements AutoCloseable {
             recorder.commit(next);
             catchUp();
             listeners.forEach(Runnable::run);
-            return ready.changes();
+            return ready;
         } finally {
             try {
                 if (!closed) {
