@@ -62,7 +62,7 @@ public record Publication(DataVersion version, List<Part> parts) {
                     json.path("alias").asText(),
                     json.path("history").asText(),
                     People.read(json.path("people")),
-                    json.path("as_of").asText());
+                    json.path("asOf").asText());
         }
 
         /** With the alias that the dataset's same table has among those parts. */
