@@ -1057,3 +1057,4 @@ One entry for each bug, under its id.
 - [6801](6801-every-answer-is-charged.md) Every answer is charged before it is asked for
 - [6802](6802-a-slow-sites-jobs-give-way.md) A slow site's jobs give way
 - [6803](6803-the-planner-knows-the-widest-table.md) The planner knows the widest table
+- [7100](7100-an-attack-on-the-rules-for-versions.md) An attack on the rules for versions

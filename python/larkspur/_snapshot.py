@@ -2,8 +2,11 @@
 
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
+from contextvars import ContextVar
+from dataclasses import is_dataclass
+from datetime import date
 from functools import partial, wraps
-from typing import TYPE_CHECKING, Any, ParamSpec, TypeVar
+from typing import TYPE_CHECKING, Any, ParamSpec, TypeVar, cast
 
 from . import _able, errors
 from ._selection import Selection
@@ -18,6 +21,9 @@ TRIES = 3
 P = ParamSpec("P")
 T = TypeVar("T")
 
+_AS_OF: ContextVar[dict[str, date | None]] = ContextVar("as_of")
+"""The dates of the rows that the current call's jobs have read."""
+
 
 def restarting(call: Callable[P, T]) -> Callable[P, T]:
     """For a public call that takes a `Snapshot`: if a site publishes meanwhile, it starts again from the catalog.
@@ -28,8 +34,8 @@ def restarting(call: Callable[P, T]) -> Callable[P, T]:
     def on_one_version(*args: P.args, **options: P.kwargs) -> T:
         for _ in range(TRIES - 1):
             with suppress(errors.VersionUnavailable):
-                return call(*args, **options)
-        return call(*args, **options)
+                return _dated(partial(call, *args, **options))
+        return _dated(partial(call, *args, **options))
 
     @wraps(call)
     def restarted(*args: P.args, **options: P.kwargs) -> T:
@@ -37,6 +43,22 @@ def restarting(call: Callable[P, T]) -> Callable[P, T]:
         return _able.among_able(client, run) if getattr(client, "_able", False) else run()
 
     return restarted
+
+
+def _dated(call: Callable[[], T]) -> T:
+    """A frame has the dates in `attrs`, as text, since pandas writes those as JSON. A model keeps those of its fit."""
+    dates: dict[str, date | None] = {}
+    outer = _AS_OF.set(dates)
+    try:
+        result: Any = call()
+    finally:
+        _AS_OF.reset(outer)
+    _AS_OF.get({}).update(dates)
+    if hasattr(result, "attrs"):
+        result.attrs["as_of"] = {site: day and day.isoformat() for site, day in dates.items()}
+    elif is_dataclass(result):
+        vars(result)["as_of"] = dates
+    return cast(T, result)
 
 
 def _client_of(subject: Any) -> Any:
@@ -82,6 +104,7 @@ class Snapshot:
                 raise _published(site)
         if result.versions.keys() != _versions(self.catalog, datasets).keys():
             self._require_current(datasets)
+        _AS_OF.get({}).update(result.as_of)
         return result
 
     def _require_unknown(self, dataset: str) -> None:
