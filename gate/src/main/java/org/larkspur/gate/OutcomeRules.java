@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.gate.view.ColumnStatistics;
 
 /**
  * The rules for a flag that its owner has declared an <em>outcome</em>, such as default. Its count in a group rests on all of the group's
@@ -51,6 +53,18 @@ public record OutcomeRules(Rules rules, int bins) {
             most--;
         }
         return most;
+    }
+
+    /** How many marked rows must change for a new version to have as many bins as so many in all pay for. */
+    public long neededForBinsOf(long marked, int[] widths) {
+        return neededFor(marked <= 0 ? 1 : mostBins(marked, widths), widths);
+    }
+
+    /** An upper bound on the bins of a column, in a table with so many rows. */
+    public static int widthOf(Column column, ColumnStatistics cells, long rows) {
+        boolean hasLevels =
+                column.kind() == Column.Kind.TEXT || column.kind() == Column.Kind.BOOLEAN || cells.isFlag(rows);
+        return hasLevels ? Math.max(2, column.levels().size()) + (cells.nonFinite() > 0 ? 1 : 0) : Integer.MAX_VALUE;
     }
 
     private long neededFor(int most, int[] widths) {

@@ -44,14 +44,18 @@ public record PartRules(int threshold) {
 
         private long misses;
 
-        private Count(Term term, int rewrites) {
+        private Count(Term term, long[] hiding, Variety[] hidingValues) {
             boolean sumsColumn = term != Term.ONE;
             this.term = term;
             this.values = sumsColumn ? new Variety(threshold) : null;
-            this.known = sumsColumn && rewrites > 0 ? new Variety(threshold) : null;
-            this.hiding = new long[rewrites];
-            this.hidingValues = new Variety[sumsColumn ? rewrites : 0];
-            Arrays.setAll(hidingValues, _ -> new Variety(threshold));
+            this.known = sumsColumn && hiding.length > 0 ? new Variety(threshold) : null;
+            this.hiding = hiding;
+            this.hidingValues = hidingValues;
+        }
+
+        /** A count of no rows, which shares with this one the rows that hide changes. */
+        public Count withoutRows() {
+            return new Count(term, hiding, hidingValues);
         }
 
         /**
@@ -70,7 +74,7 @@ public record PartRules(int threshold) {
             }
         }
 
-        /** Notes that the last row is new since that rewrite. */
+        /** Notes a row that has come into the set, or gone from it, with that rewrite or since. */
         public void addHiding(int rewrite, double value) {
             if (values != null) {
                 hidingValues[rewrite].add(value, 1);
@@ -84,6 +88,11 @@ public record PartRules(int threshold) {
 
         public boolean isThin() {
             return PartRules.this.isThin(rows) || (values != null && hasExceptions(values));
+        }
+
+        /** Whether no further row is needed to hide that rewrite. */
+        public boolean isHidden(int rewrite) {
+            return hiding[rewrite] >= threshold && (values == null || hidingValues[rewrite].varied());
         }
 
         /** Whether enough of the rows are new to hide any that each rewrite has dropped or changed. */
@@ -110,7 +119,9 @@ public record PartRules(int threshold) {
 
     /** @param rewrites how many of the sum's datasets have had rows dropped, changed or moved */
     public Count newCount(Term term, int rewrites) {
-        return new Count(term, rewrites);
+        Variety[] values = new Variety[term == Term.ONE ? 0 : rewrites];
+        Arrays.setAll(values, _ -> new Variety(threshold));
+        return new Count(term, new long[rewrites], values);
     }
 
     /** @param smallest the rows of its smallest group, if it has any */

@@ -185,7 +185,7 @@ final class Meeting {
         List<RowHistory> rewrites = RowExpr.datasetsOf(assignment.side().roots()).stream()
                 .filter(dataset -> range != null && range.isLinked(dataset))
                 .map(dataset -> range.tables().get(dataset).history())
-                .filter(history -> !history.witnesses().isEmpty())
+                .filter(RowHistory::isRewritten)
                 .toList();
         return rewrites.isEmpty()
                 ? _ -> false

@@ -90,7 +90,7 @@ class SiteTotalTest {
         List<Grid> grids = IntStream.range(0, 3)
                 .mapToObj(col -> sample.gridOf(col, 50, List.of()))
                 .toList();
-        RowHistory rewrite = new RowHistory(List.of(0L, 4000L), List.of(7L, 2000L));
+        RowHistory rewrite = new RowHistory(List.of(0L, 4000L), true, List.of(7L, 2000L));
         GroupSurvey.Strata strata =
                 new GroupSurvey.Strata(column(Loans.EVEN), 2, new long[] {0, 4000}, List.of(rewrite), end);
         GroupSurvey groups =

@@ -211,7 +211,8 @@ public record SiteNode(
                 () -> policy.current().needsApprovals(),
                 config.currency(),
                 config.trial(),
-                dataset -> policy.current().follows().containsKey(dataset));
+                dataset -> policy.current().follows().containsKey(dataset),
+                policy::current);
     }
 
     /** Why the site can answer no job, if it cannot. */

@@ -89,7 +89,7 @@ final class Lender implements AutoCloseable {
                         List.of(),
                         () -> true,
                         "",
-                        true),
+                        true).declaring(this.policy::current),
                 export(book));
         this.evaluator = new Evaluator(1, 1 << 26, root.resolve("spill"));
         this.rule = new PartRule(evaluator, new PolicyChecks(evaluator.workMemory()), CertificateFiles.in(store));

@@ -108,6 +108,18 @@ final class Attempts {
         this.claims = new Claims(store);
         this.partRule = new PartRule(evaluator, new PolicyChecks(memory), CertificateFiles.in(store));
         this.clock = clock;
+        store.onErase(this::erase);
+    }
+
+    /** A job on an erased version hears at its next step that it is gone. */
+    private synchronized void erase(Runnable forgetVersions) {
+        forgetVersions.run();
+        List<DataVersion> held = store.versions();
+        leases.keySet().stream()
+                .filter(attempt ->
+                        !held.contains(leases.get(attempt).snapshot().version().whole()))
+                .toList()
+                .forEach(this::end);
     }
 
     synchronized boolean any() {
@@ -168,7 +180,7 @@ final class Attempts {
         } else if (resumed.isPresent()) {
             pin = pinFor(resumed.get(), () -> served.has(resumed.get(), analyst, script, job));
         } else {
-            try (Pin whole = store.pinCurrent()) {
+            try (Pin whole = store.pinAnswering(current -> script.viewsIn(current, policy.approvals()), datasets)) {
                 pin = store.pin(whole.snapshot().versionAmong(included));
             }
         }

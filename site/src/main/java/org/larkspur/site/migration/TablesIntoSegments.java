@@ -2,6 +2,7 @@ package org.larkspur.site.migration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.larkspur.site.store.Covers;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -249,8 +250,7 @@ final class TablesIntoSegments {
                     entry.part().currencies(),
                     entry.name(),
                     "",
-                    People.UNCOUNTED,
-                    ""));
+                    People.UNCOUNTED, "", Covers.NONE));
         }
         return parts;
     }

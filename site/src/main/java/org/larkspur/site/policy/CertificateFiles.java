@@ -101,8 +101,7 @@ public final class CertificateFiles {
                 || !version.equals(current.get())) {
             return Optional.empty();
         }
-        String name = RULES + " " + subject.lineage() + " "
-                + subject.division().rewrites().hashCode();
+        String name = RULES + " " + subject.lineage();
         return Optional.of(folder.resolve(prefixOf(version) + Sha256.hex(name) + ".json.gz"));
     }
 

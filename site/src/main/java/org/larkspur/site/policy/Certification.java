@@ -57,7 +57,7 @@ final class Certification {
         this.layers = Layer.allOf(
                 histogram,
                 subject.division().parts().foldCombinations(),
-                subject.division().rewritten().size());
+                subject.division().rewrites().size());
         this.total = Counts.of(histogram, _ -> true);
         this.cuts = new Cuts(layers, total.rows(), subject.rules());
     }

@@ -123,15 +123,31 @@ final class Certifier {
                             first.classes().flags(),
                             strata)
                     .consumer(request);
-            surveys.add(scan.submit(request, first.rows(), survey).thenAccept(pass -> {
-                pass.refusal().ifPresent(refusal -> {
-                    throw Declined.because(refusal);
-                });
-                IntStream.range(0, some.size())
-                        .forEach(i -> found.put(some.get(i).lineage(), conclude(some.get(i), survey.histogramOf(i))));
-            }));
+            surveys.add(scan.submit(request, first.rows(), survey)
+                    .thenCompose(pass -> {
+                        pass.refusal().ifPresent(refusal -> {
+                            throw Declined.because(refusal);
+                        });
+                        return histogramsOf(some, survey);
+                    })
+                    .thenAccept(histograms -> IntStream.range(0, some.size())
+                            .forEach(i -> found.put(some.get(i).lineage(), conclude(some.get(i), histograms.get(i))))));
         }
         return CompletableFuture.allOf(surveys.toArray(CompletableFuture[]::new));
+    }
+
+    /** Without the rows that have left or matured, if those cannot be read in the memory. The groups are then only wider. */
+    private CompletableFuture<List<Histogram>> histogramsOf(List<GroupedVariable> subjects, GroupSurvey survey) {
+        List<Histogram> own = IntStream.range(0, subjects.size())
+                .mapToObj(survey::histogramOf)
+                .toList();
+        return subjects.getFirst().division().rewrites().isEmpty()
+                ? CompletableFuture.completedFuture(own)
+                : checks.run(
+                        workspace -> IntStream.range(0, own.size())
+                                .mapToObj(i -> MovedRows.addedTo(own.get(i), subjects.get(i), workspace))
+                                .toList(),
+                        own);
     }
 
     private CertifiedGroups conclude(GroupedVariable subject, Histogram histogram) {

@@ -79,6 +79,11 @@ final class ColumnReader implements AutoCloseable {
     /** In one block of this table, and of those that have the same keys. Let go of them before asking for the next. */
     BlockValues values(List<RowExpr> recipes, Snapshot snapshot, Table table, int index) {
         ofBlock.close();
+        return moreValues(recipes, snapshot, table, index);
+    }
+
+    /** The same, while the last are still in use. */
+    BlockValues moreValues(List<RowExpr> recipes, Snapshot snapshot, Table table, int index) {
         return new BlockValues(recipes, some -> evaluate(some, snapshot, table, index), rowsOf(table, index));
     }
 

@@ -25,4 +25,8 @@ record Distribution(Grid grid, IntToLongFunction before) {
     Distribution less(Distribution other) {
         return new Distribution(grid, cell -> before.applyAsLong(cell) - other.before.applyAsLong(cell));
     }
+
+    Distribution plus(Distribution other) {
+        return new Distribution(grid, cell -> before.applyAsLong(cell) + other.before.applyAsLong(cell));
+    }
 }

@@ -8,13 +8,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
-import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.store.RowHistory;
+import org.larkspur.site.store.Changes;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 import org.larkspur.site.survey.GroupSurvey;
@@ -26,7 +27,7 @@ import org.larkspur.site.survey.GroupSurvey;
  * @param cohort the sum's own parts
  * @param end where the last batch that has rows of the cohort ends. The sum is judged as it was in that version
  * @param batches the first row that is new since each earlier version
- * @param rewritten those of its datasets in which a version has dropped, changed or moved rows
+ * @param rewrites of those of its datasets in which a version has dropped, changed or moved rows
  */
 record Division(
         Snapshot snapshot,
@@ -36,7 +37,7 @@ record Division(
         SummedSet cohort,
         long end,
         NavigableSet<Long> batches,
-        List<DatasetName> rewritten) {
+        List<Changes> rewrites) {
     private static final int RECIPES_AT_ONCE = 128;
     private static final long BYTES_AT_ONCE = 6L << 20;
 
@@ -52,6 +53,14 @@ record Division(
 
         /** Stops comparing what these counts show to be identical or disjoint. That changes no judgement. */
         void narrow(PairCounts counts);
+
+        /** Whether the rows that have left or matured with that rewrite could still matter to it. */
+        default boolean wantsMoved(int rewrite) {
+            return false;
+        }
+
+        /** They come before the table's own. */
+        default void addMoved(int rewrite, MovedRows.Block block) {}
 
         /** Adds a run of one block's rows. */
         void add(BlockValues block, int[] partOf, long firstRow, int from, int to);
@@ -72,7 +81,12 @@ record Division(
     GroupSurvey.Strata strata() {
         long[] firstRows = LongStream.concat(LongStream.of(0), batches.stream().mapToLong(row -> row))
                 .toArray();
-        return new GroupSurvey.Strata(parts.asRecipe(), (int) parts.mostHeld(snapshot), firstRows, rewrites(), end);
+        return new GroupSurvey.Strata(
+                parts.asRecipe(),
+                (int) parts.mostHeld(snapshot),
+                firstRows,
+                rewrites.stream().map(Changes::history).toList(),
+                end);
     }
 
     /** The gate may then have judged these rows only together with other lenders' ranges. */
@@ -81,17 +95,11 @@ record Division(
     }
 
     boolean hasEarlierVersions() {
-        return !batches.isEmpty() || !rewritten.isEmpty();
-    }
-
-    List<RowHistory> rewrites() {
-        return rewritten.stream()
-                .map(dataset -> snapshot.tables().get(dataset).history())
-                .toList();
+        return !batches.isEmpty() || !rewrites.isEmpty();
     }
 
     Division ofAllParts() {
-        return new Division(snapshot, table, parts, withAllSegments, SummedSet.ALL, end, batches, rewritten);
+        return new Division(snapshot, table, parts, withAllSegments, SummedSet.ALL, end, batches, rewrites);
     }
 
     /** Only the parts and the batches. */
@@ -101,7 +109,7 @@ record Division(
 
     Division endingAt(long row) {
         return new Division(
-                snapshot, table, parts, withAllSegments, cohort, row, batches.headSet(row, false), rewritten);
+                snapshot, table, parts, withAllSegments, cohort, row, batches.headSet(row, false), rewrites);
     }
 
     /** Reads back to the cohort's last row, and gives the end of its batch. */
@@ -136,14 +144,14 @@ record Division(
                         cohort,
                         end,
                         batches,
-                        rewritten));
+                        rewrites));
     }
 
     Lineage lineage() {
         return cohort.nameWithin(Lineage.of("division")
                 .add(parts.lineage())
                 .add(withAllSegments.lineage())
-                .add(end + " " + batches + " " + rewritten)
+                .add(end + " " + batches + " " + rewrites)
                 .build());
     }
 
@@ -178,6 +186,7 @@ record Division(
         if (open.isEmpty()) {
             return;
         }
+        IntStream.range(0, rewrites.size()).forEach(rewrite -> addMoved(rewrite, open, workspace));
         Optional<PairCounts> counts = Optional.empty();
         try (ColumnReader reader = new ColumnReader(workspace)) {
             for (int index = (int) ((end - 1) / Table.BLOCK_ROWS); !open.isEmpty(); index--) {
@@ -192,6 +201,22 @@ record Division(
                 }
             }
         }
+    }
+
+    private void addMoved(int rewrite, List<Tally> tallies, Workspace workspace) {
+        Function<List<Tally>, List<RowExpr>> recipesOf =
+                some -> Stream.concat(parts.recipes().stream(), some.stream().flatMap(Tally::recipes))
+                        .toList();
+        List<Tally> open = new ArrayList<>(tallies);
+        open.removeIf(tally -> !MovedRows.canEvaluate(rewrites.get(rewrite), recipesOf.apply(List.of(tally))));
+        MovedRows.read(
+                rewrites.get(rewrite),
+                () -> {
+                    open.removeIf(tally -> !tally.wantsMoved(rewrite));
+                    return Optional.of(open).filter(some -> !some.isEmpty()).map(recipesOf);
+                },
+                workspace,
+                block -> open.forEach(tally -> tally.addMoved(rewrite, block)));
     }
 
     private void add(BlockValues block, long firstRow, List<Tally> open, int partsHeld) {

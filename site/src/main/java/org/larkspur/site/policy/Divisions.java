@@ -8,8 +8,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -23,7 +21,7 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.PartRules;
-import org.larkspur.site.store.RowHistory;
+import org.larkspur.site.store.Changes;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 import org.slf4j.Logger;
@@ -95,29 +93,59 @@ final class Divisions {
     private Division of(Fragment fragment, Parts parts, Collection<RowExpr> cohort) {
         DatasetName base = fragment.cohort().base();
         Table table = snapshot.tables().get(base);
-        SortedMap<DatasetName, RowHistory> histories = new TreeMap<>();
-        Stream.concat(Stream.of(base), RowExpr.datasetsOf(fragment.roots()).stream())
-                .forEach(dataset ->
-                        histories.put(dataset, snapshot.tables().get(dataset).history()));
-        NavigableSet<Long> batches = histories.values().stream()
-                .flatMap(history -> history.batches().stream())
-                .filter(row -> row > 0)
-                .collect(Collectors.toCollection(TreeSet::new));
-        histories.values().removeIf(history -> history.witnesses().isEmpty());
         Set<DatasetName> beside =
                 segments.beside(base).stream().map(Holding::dataset).collect(Collectors.toSet());
         Parts own = parts.within(beside);
+        List<Changes> changes = changesOf(fragment, viewsOf(own, snapshot));
+        NavigableSet<Long> batches = changes.stream()
+                .flatMap(some -> some.history().batches().stream())
+                .filter(row -> row > 0)
+                .collect(Collectors.toCollection(TreeSet::new));
+        List<Changes> rewrites = changes.stream()
+                .filter(some -> some.history().isRewritten() || !some.isServed())
+                .toList();
         Parts all = own.starts().isEmpty() ? own : own.and(allSegments.computeIfAbsent(base, segments::allBeside));
         SummedSet taken = SummedSet.where(cohort.stream()
                 .filter(filter -> beside.containsAll(filter.datasets()))
                 .collect(Collectors.toSet()));
         return counts.apply(table)
-                .endingWithCohort(new Division(
-                        snapshot, table, own, all, taken, table.rows(), batches, List.copyOf(histories.keySet())));
+                .endingWithCohort(new Division(snapshot, table, own, all, taken, table.rows(), batches, rewrites));
     }
 
-    /** If one of its parts is too small for any sum. */
+    /** One for each column that cuts the parts. */
+    static Set<String> viewsOf(Parts parts, Snapshot snapshot) {
+        return parts.starts().keySet().stream()
+                .map(column -> Changes.viewBy(column.dataset(), column.declarationIn(snapshot)))
+                .collect(Collectors.toSet());
+    }
+
+    /** A cohort on several columns has no record of its own. It is held to the whole book's last step, if none of its views waits. */
+    private List<Changes> changesOf(Fragment fragment, Set<String> views) {
+        return Stream.concat(Stream.of(fragment.cohort().base()), RowExpr.datasetsOf(fragment.roots()).stream())
+                .distinct()
+                .sorted()
+                .map(snapshot.tables()::get)
+                .map(table -> views.stream()
+                        .map(table::changes)
+                        .filter(own -> views.size() == 1 || !own.isServed())
+                        .findFirst()
+                        .orElse(table.changes(Changes.WHOLE)))
+                .distinct()
+                .toList();
+    }
+
+    /** A view that has skipped versions is judged by all that changed meanwhile. But its parts add up to the whole, which has not. */
+    Optional<Division> wholeBookBeside(Fragment fragment, Division division) {
+        return changesOf(fragment, viewsOf(division.parts(), snapshot)).equals(changesOf(fragment, Set.of()))
+                ? Optional.empty()
+                : Optional.of(of(fragment, Parts.ONE, List.of()));
+    }
+
+    /** If its view is not answered from this version, or one of its parts is too small for any sum. */
     Optional<Refusal> objectionTo(Division division) {
+        if (!division.rewrites().stream().allMatch(Changes::isServed)) {
+            return Optional.of(Refusal.SMALL_BATCH);
+        }
         return censusOf(division)
                 .thin()
                 .filter(thin -> isDenied(division, thin))

@@ -39,7 +39,7 @@ record GroupedVariable(
         return Lineage.of("survey")
                 .add(division.snapshot().version().name())
                 .add(division.parts().lineage())
-                .add(division.end() + " " + division.batches() + " " + division.rewritten())
+                .add(division.end() + " " + division.batches() + " " + division.rewrites())
                 .add(rows.lineage())
                 .add(rules + " " + isGuarded)
                 .add(classes.lineage())

@@ -11,6 +11,7 @@ import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.site.memory.KeptValues;
+import org.larkspur.site.store.Snapshot;
 
 /** The script of one attempt, and what the policy last made of it. */
 public final class JobScript {
@@ -65,6 +66,16 @@ public final class JobScript {
             probed = false;
         }
         return screen;
+    }
+
+    /** The views that its arguments cut the rows by. Only a procedure's are known before its first step. */
+    public Set<String> viewsIn(Snapshot snapshot, Approvals approvals) {
+        Segments segments = approvals.segmentsOf(snapshot.holdings());
+        return Divisions.viewsOf(
+                approvals.screen(subject, call, snapshot.holdings()).conditions().orElse(Set.of()).stream()
+                        .flatMap(condition -> segments.cutBy(condition).stream())
+                        .reduce(Parts.ONE, Parts::and),
+                snapshot);
     }
 
     /** The sums that the site must take for itself in this step. */

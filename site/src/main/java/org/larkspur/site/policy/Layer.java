@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.larkspur.site.survey.Histogram;
@@ -20,36 +21,46 @@ import org.larkspur.site.survey.Histogram.Stratum;
  * @param hidesChanges if so, the newer rows are those that must hide what a version dropped or changed, which could lie anywhere
  */
 record Layer(Thin place, Counts all, Counts newer, boolean hidesChanges) {
-    /** The rows of a histogram, and then those that each of its flags marks. */
-    record Counts(List<Distribution> byFlag) {
-        private static Counts of(Histogram histogram, long[] before) {
-            int cells = histogram.grid().cells();
-            return new Counts(IntStream.rangeClosed(0, histogram.flags())
-                    .mapToObj(flag -> new Distribution(histogram.grid(), cell -> before[flag * cells + cell]))
-                    .toList());
+    /** Some rows of a histogram, and those of them that each of its flags marks, and does not. */
+    record Counts(Distribution rows, IntFunction<Distribution> marked, IntFunction<Distribution> unmarked) {
+        /** Among the table's own. */
+        static Counts of(Histogram histogram, Predicate<Stratum> taken) {
+            return sumOf(histogram, taken.and(Stratum::isOfTable));
         }
 
-        static Counts of(Histogram histogram, Predicate<Stratum> taken) {
-            long[] before = new long[(1 + histogram.flags()) * histogram.grid().cells() + 1];
+        /** Those that have come or gone with a rewrite, or since. */
+        static Counts hiding(Histogram histogram, int rewrite) {
+            Predicate<Stratum> hides = stratum -> (stratum.hides() & 1 << rewrite) != 0;
+            Counts arrived = of(histogram, hides);
+            Counts moved = sumOf(histogram, hides.and(stratum -> stratum.batch() == Stratum.MOVED));
+            Counts zeros = sumOf(histogram, hides.and(stratum -> stratum.batch() == Stratum.MOVED_ZEROS));
+            return new Counts(
+                    arrived.rows.plus(moved.rows),
+                    flag -> arrived.ones(flag).plus(moved.ones(flag)),
+                    flag -> arrived.zeros(flag).plus(zeros.ones(flag)));
+        }
+
+        private static Counts sumOf(Histogram histogram, Predicate<Stratum> taken) {
+            int cells = histogram.grid().cells();
+            long[] before = new long[(1 + histogram.flags()) * cells + 1];
             histogram.counts().forEach((stratum, counts) -> {
                 if (taken.test(stratum)) {
                     IntStream.range(0, counts.length).forEach(cell -> before[cell + 1] += counts[cell]);
                 }
             });
             IntStream.range(1, before.length).forEach(cell -> before[cell] += before[cell - 1]);
-            return of(histogram, before);
-        }
-
-        Distribution rows() {
-            return byFlag.getFirst();
+            IntFunction<Distribution> ones =
+                    flag -> new Distribution(histogram.grid(), cell -> before[(1 + flag) * cells + cell]);
+            Distribution rows = ones.apply(-1);
+            return new Counts(rows, ones, flag -> rows.less(ones.apply(flag)));
         }
 
         Distribution ones(int flag) {
-            return byFlag.get(1 + flag);
+            return marked.apply(flag);
         }
 
         Distribution zeros(int flag) {
-            return rows().less(ones(flag));
+            return unmarked.apply(flag);
         }
     }
 
@@ -77,16 +88,18 @@ record Layer(Thin place, Counts all, Counts newer, boolean hidesChanges) {
         Set<Stratum> strata = part.counts().keySet();
         int number = strata.stream().mapToInt(Stratum::part).min().orElseThrow();
         Counts all = Counts.of(part, _ -> true);
-        long[] batches =
-                strata.stream().mapToLong(Stratum::batch).distinct().sorted().toArray();
+        long[] batches = strata.stream()
+                .filter(Stratum::isOfTable)
+                .mapToLong(Stratum::batch)
+                .distinct()
+                .sorted()
+                .toArray();
         for (long batch : batches) {
             Counts newer = batch == batches[0] ? all : Counts.of(part, stratum -> stratum.batch() >= batch);
             layers.add(new Layer(new Thin(number, batch, batch > 0), all, newer, false));
         }
-        for (int rewrite = 0; rewrite < rewrites; rewrite++) {
-            int bit = 1 << rewrite;
-            Counts hiding = Counts.of(part, stratum -> (stratum.hides() & bit) != 0);
-            layers.add(new Layer(new Thin(number, 0, true), all, hiding, true));
+        for (int rewrite = 0; batches.length > 0 && rewrite < rewrites; rewrite++) {
+            layers.add(new Layer(new Thin(number, 0, true), all, Counts.hiding(part, rewrite), true));
         }
     }
 

@@ -26,6 +26,7 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.OutcomeRules;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.Table;
 
 /**
  * Answers a count of a declared outcome from the certified groups, which alone may show a few events. Every cell must count its
@@ -308,8 +309,7 @@ final class OutcomeCounts {
     }
 
     private int mostBinsOf(StoredColumn column) {
-        int levels = column.declarationIn(snapshot).levels().size();
-        int ofGaps = column.gapsIn(snapshot) > 0 ? 1 : 0;
-        return column.hasLevelsIn(snapshot) ? Math.max(2, levels) + ofGaps : Integer.MAX_VALUE;
+        Table table = column.tableIn(snapshot);
+        return OutcomeRules.widthOf(column.declarationIn(snapshot), table.statistics(column.index()), table.rows());
     }
 }

@@ -64,7 +64,10 @@ final class PartJudge {
             this.isForJob = purpose == Purpose.TRIAL_FOR_JOB;
             this.division = isForJob ? rows.ofJob() : rows.own();
             this.onlyCounts = countsRows(fragment) && !isForJob;
-            this.divisions = onlyCounts ? division.forCounts() : List.of(division);
+            this.divisions = Stream.concat(
+                            (onlyCounts ? division.forCounts() : List.of(division)).stream(),
+                            site.divisions().wholeBookBeside(fragment, division).stream())
+                    .toList();
         }
 
         /** Its operands, and those of its filters that are no declared segments. */
@@ -343,7 +346,7 @@ final class PartJudge {
                 && set.recipes().anyMatch(recipe -> StoredColumn.of(recipe).isEmpty());
         if (isAmountInBin
                 || division.isLinked()
-                || !division.rewritten().isEmpty()
+                || !division.rewrites().isEmpty()
                 || !division.parts().equals(Parts.ONE)) {
             return 0;
         }

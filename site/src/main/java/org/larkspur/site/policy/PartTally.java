@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PartRules;
-import org.larkspur.site.store.RowHistory;
+import org.larkspur.site.store.Changes;
 import org.larkspur.site.store.Table;
 
 /**
@@ -21,10 +21,13 @@ import org.larkspur.site.store.Table;
 final class PartTally implements Division.Tally {
     private final SummedSet set;
     private final Division division;
-    private final List<RowHistory> rewrites;
+    private final List<Changes> rewrites;
     private final PartRules rules;
     private final long lowestRow;
     private final Map<Integer, PartRules.Count> counts = new HashMap<>();
+    /** Of the rows that hide a rewrite, of which each part's count above is given all. */
+    private final Map<Integer, PartRules.Count> hiding = new HashMap<>();
+
     private final Map<Integer, Likeness> likenesses = new HashMap<>();
     private final BitSet fullParts = new BitSet();
     private Optional<Thin> thin = Optional.empty();
@@ -149,6 +152,7 @@ final class PartTally implements Division.Tally {
         if (ends) {
             counts.keySet().forEach(partsWithRows::set);
             forgetRows();
+            hiding.clear();
         }
         return ends;
     }
@@ -177,6 +181,33 @@ final class PartTally implements Division.Tally {
         return partsWithRows;
     }
 
+    private PartRules.Count hidingIn(int part) {
+        return hiding.computeIfAbsent(part, _ -> rules.newCount(set.term(), rewrites.size()));
+    }
+
+    @Override
+    public boolean wantsMoved(int rewrite) {
+        return hiding.values().stream().filter(count -> count.isHidden(rewrite)).count()
+                < division.parts().mostHeld(division.snapshot());
+    }
+
+    @Override
+    public void addMoved(int rewrite, MovedRows.Block block) {
+        int[] partOf = block.rows().partsAmong(division.parts());
+        double[] summed = set.summed().map(block.rows()::cellsOf).orElse(new double[partOf.length]);
+        BitSet members = block.rows().membersOf(set);
+        block.before().ifPresent(before -> {
+            int[] partBefore = before.partsAmong(division.parts());
+            double[] summedBefore = set.summed().map(before::cellsOf).orElse(summed);
+            before.membersOf(set).stream()
+                    .filter(row -> partBefore[row] == partOf[row] && summedBefore[row] == summed[row])
+                    .forEach(members::clear);
+        });
+        members.stream()
+                .filter(row -> !Double.isNaN(summed[row]))
+                .forEach(row -> hidingIn(partOf[row]).addHiding(rewrite, summed[row]));
+    }
+
     @Override
     public void add(BlockValues block, int[] partOf, long firstRow, int from, int to) {
         BitSet members = block.membersOf(set);
@@ -199,11 +230,14 @@ final class PartTally implements Division.Tally {
                 continue;
             }
             if (summed == null || !Double.isNaN(summed[row])) {
-                PartRules.Count count =
-                        counts.computeIfAbsent(partOf[row], _ -> rules.newCount(set.term(), rewrites.size()));
+                PartRules.Count count = counts.computeIfAbsent(
+                        partOf[row],
+                        part -> rewrites.isEmpty()
+                                ? rules.newCount(set.term(), 0)
+                                : hidingIn(part).withoutRows());
                 count.add(summed == null ? 0 : summed[row], misses.get(row));
                 for (int i = 0; i < rewrites.size(); i++) {
-                    if (!misses.get(row) && rewrites.get(i).hidesChanges(firstRow + row)) {
+                    if (!misses.get(row) && rewrites.get(i).history().hidesChanges(firstRow + row)) {
                         count.addHiding(i, summed == null ? 0 : summed[row]);
                     }
                 }

@@ -19,6 +19,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.library.Formula;
 import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.site.store.Declarations;
 
 /**
  * The owner's terms.
@@ -65,7 +66,8 @@ public record SitePolicy(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Sharing> sharesBorrowersWith,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> links,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> outcomes,
-        int bins) {
+        int bins)
+        implements Declarations {
     static final int UNSTATED = 0;
     static final int USUALLY_KEPT = 2;
     static final int USUAL_BINS = 8;
@@ -172,12 +174,13 @@ public record SitePolicy(
         }
     }
 
+    @Override
     public Set<String> outcomesOf(DatasetName dataset) {
         return Set.copyOf(outcomes.getOrDefault(dataset.name(), List.of()));
     }
 
-    /** Empty unless the column is declared. */
-    Optional<List<Double>> cutsOf(DatasetName dataset, String column) {
+    @Override
+    public Optional<List<Double>> cutsOf(DatasetName dataset, String column) {
         return Optional.ofNullable(
                         segments.getOrDefault(dataset.name(), Map.of()).get(column))
                 .map(cuts -> cuts.stream().map(SitePolicy::cut).toList());

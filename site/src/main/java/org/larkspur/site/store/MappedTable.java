@@ -19,7 +19,7 @@ final class MappedTable implements StoredTable {
     private final List<Run> segments;
     private final List<ColumnStatistics> statistics;
     private final List<Earlier> beginnings;
-    private final RowHistory history;
+    private final Map<String, Changes> changes;
     private final PageCachePolicy cachePolicy;
     private final int blocksAhead;
 
@@ -29,14 +29,14 @@ final class MappedTable implements StoredTable {
             SegmentedTable table,
             Map<String, String> currencies,
             List<Earlier> beginnings,
-            RowHistory history) {
+            Map<String, Changes> changes) {
         this.holding = table.holding(site, dataset, currencies);
         this.files = table.files();
         this.starts = new SegmentStarts(table.list().segments().stream().mapToLong(Segment::rows));
         this.segments = segments(footer -> footer.id().hex());
         this.statistics = IntStream.range(0, cols()).mapToObj(table::statistics).toList();
         this.beginnings = List.copyOf(beginnings);
-        this.history = history;
+        this.changes = Map.copyOf(changes);
         long rowBytes = Math.ceilDiv(
                 files.stream().mapToLong(file -> file.footer().blocks().bytes()).sum(), rows());
         this.cachePolicy = PageCachePolicy.of(rows(), rowBytes);
@@ -83,8 +83,8 @@ final class MappedTable implements StoredTable {
     }
 
     @Override
-    public RowHistory history() {
-        return history;
+    public Changes changes(String view) {
+        return changes.getOrDefault(view, changes.getOrDefault(Changes.WHOLE, Changes.NONE));
     }
 
     @Override

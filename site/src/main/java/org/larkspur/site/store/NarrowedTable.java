@@ -144,8 +144,8 @@ final class NarrowedTable implements StoredTable {
     }
 
     @Override
-    public RowHistory history() {
-        return stored.history();
+    public Changes changes(String view) {
+        return stored.changes(view);
     }
 
     @Override

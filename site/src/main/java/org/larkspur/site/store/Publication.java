@@ -12,11 +12,15 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Freshness;
+import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.site.store.Covers.Cover;
 
 /** One version: the table of each dataset. */
 public record Publication(DataVersion version, List<Part> parts) {
@@ -27,6 +31,7 @@ public record Publication(DataVersion version, List<Part> parts) {
      * @param history the text of its {@link RowHistory}; empty until it is published, or if none was recorded
      * @param people what the site has counted of its rows' borrowers, and whether it belongs to a link
      * @param asOf the day that its owner has stated for its rows, in ISO 8601, or empty
+     * @param covers which of its views this version answers, and the tables that go with them
      */
     public record Part(
             DatasetName dataset,
@@ -39,16 +44,19 @@ public record Publication(DataVersion version, List<Part> parts) {
             @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = People.Uncounted.class)
             People people,
 
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) String asOf) {
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String asOf,
+
+            @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = Covers.Absent.class)
+            Covers covers) {
         public Part {
             currencies = Collections.unmodifiableMap(new TreeMap<>(currencies));
         }
 
         public Part(DatasetName dataset, TableId table, String schema, Map<String, String> currencies) {
-            this(dataset, table, schema, currencies, "", "", People.UNCOUNTED, "");
+            this(dataset, table, schema, currencies, "", "", People.UNCOUNTED, "", Covers.NONE);
         }
 
-        /** Only the currencies, the alias, the history, the people and the date may be left out. */
+        /** All but the dataset, the table and the schema may be left out. */
         @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
         public static Part read(JsonNode json) {
             return new Part(
@@ -62,7 +70,8 @@ public record Publication(DataVersion version, List<Part> parts) {
                     json.path("alias").asText(),
                     json.path("history").asText(),
                     People.read(json.path("people")),
-                    json.path("asOf").asText());
+                    json.path("asOf").asText(),
+                    Covers.read(json.path("covers")));
         }
 
         /** With the alias that the dataset's same table has among those parts. */
@@ -70,20 +79,57 @@ public record Publication(DataVersion version, List<Part> parts) {
             return known.stream()
                     .filter(part -> part.dataset.equals(dataset) && part.table.equals(table))
                     .findFirst()
-                    .map(part -> new Part(dataset, table, schema, currencies, part.alias, history, people, asOf))
+                    .map(part ->
+                            new Part(dataset, table, schema, currencies, part.alias, history, people, asOf, covers))
                     .orElse(this);
         }
 
         Part with(RowHistory rows) {
-            return new Part(dataset, table, schema, currencies, alias, rows.text(), people, asOf);
+            return with(rows.text(), Covers.NONE);
+        }
+
+        Part with(String rows, Covers ofViews) {
+            return new Part(dataset, table, schema, currencies, alias, rows, people, asOf, ofViews);
+        }
+
+        /** @param views with the whole book's among them */
+        Part withCovers(String classes, Map<String, Cover> views) {
+            Cover whole = views.get(Changes.WHOLE);
+            Map<String, Cover> own = new TreeMap<>(views);
+            own.values().removeIf(cover -> cover.equals(whole) && cover.lack().isEmpty());
+            if (!whole.copies().isEmpty() || !whole.lack().isEmpty()) {
+                own.put(Changes.WHOLE, new Cover("", whole.copies(), whole.lack()));
+            }
+            return with(whole.history(), new Covers(classes, own));
+        }
+
+        Cover coverOf(String view) {
+            Cover whole = covers.views().getOrDefault(Changes.WHOLE, new Cover("", Map.of(), ""));
+            return view.equals(Changes.WHOLE) || !covers.views().containsKey(view)
+                    ? new Cover(history, whole.copies(), whole.lack())
+                    : covers.views().get(view);
+        }
+
+        Optional<String> lackOf(String view) {
+            return Optional.of(coverOf(view).lack()).filter(lack -> !lack.isEmpty());
+        }
+
+        /** By an erasure that had too little cover. */
+        boolean isClosed() {
+            return lackOf(Changes.WHOLE).isPresent();
+        }
+
+        /** Its classes and its copies of changed rows, to be stored as it is. */
+        Stream<Part> sideParts() {
+            return covers.tables().map(side -> new Part(dataset, side, schema, Map.of()));
         }
 
         Part withUnits(Map<String, String> units) {
-            return new Part(dataset, table, schema, units, alias, history, people, asOf);
+            return new Part(dataset, table, schema, units, alias, history, people, asOf, covers);
         }
 
         Part with(People counted) {
-            return new Part(dataset, table, schema, currencies, alias, history, counted, asOf);
+            return new Part(dataset, table, schema, currencies, alias, history, counted, asOf, covers);
         }
 
         Part dated(Optional<LocalDate> day) {
@@ -95,7 +141,8 @@ public record Publication(DataVersion version, List<Part> parts) {
                     alias,
                     history,
                     people,
-                    day.map(LocalDate::toString).orElse(""));
+                    day.map(LocalDate::toString).orElse(""),
+                    covers);
         }
 
         Optional<LocalDate> date() {
@@ -136,5 +183,40 @@ public record Publication(DataVersion version, List<Part> parts) {
 
     Optional<Part> part(DatasetName dataset) {
         return parts.stream().filter(part -> part.dataset().equals(dataset)).findAny();
+    }
+
+    /** The datasets that have the same keys as this one, and itself. */
+    List<Part> beside(Part part, TableDirectory directory) {
+        KeyDigest keys = directory.table(part.table()).keys();
+        return parts.stream()
+                .filter(other -> directory.table(other.table()).keys().equals(keys))
+                .toList();
+    }
+
+    /** The views that it does not answer. */
+    Set<String> waitingViews() {
+        return parts.stream().flatMap(part -> part.covers.waiting().stream()).collect(Collectors.toSet());
+    }
+
+    /** Those that are not lost. */
+    List<Part> sideParts(TableDirectory directory) {
+        return parts.stream()
+                .flatMap(Part::sideParts)
+                .filter(side -> SideTables.find(side.table, directory).isPresent())
+                .toList();
+    }
+
+    Publication withoutCovers() {
+        return new Publication(
+                version, parts.stream().map(part -> part.with("", Covers.NONE)).toList());
+    }
+
+    /** Of two publications of the same version. */
+    boolean hasCoversOf(Publication other) {
+        return parts.stream()
+                .allMatch(part -> other.part(part.dataset)
+                        .filter(own -> own.history.equals(part.history)
+                                && own.covers.views().equals(part.covers.views()))
+                        .isPresent());
     }
 }

@@ -10,9 +10,17 @@ import org.larkspur.algebra.id.DatasetName;
 
 /** @param summary for the owner: a line for each dataset, with its rows before and after, and the files that were not read */
 public record Published(DataVersion version, String summary) {
-    /** @param read how many rows the folder has for each of its datasets */
+    /**
+     * @param served the current version afterwards
+     * @param read how many rows the folder has for each of its datasets
+     */
     static Published of(
-            Publisher.Ready ready, Map<DatasetName, Long> read, List<String> strays, PublishRequest request) {
+            Publisher.Ready ready,
+            DataVersion served,
+            List<ViewState> views,
+            Map<DatasetName, Long> read,
+            List<String> strays,
+            PublishRequest request) {
         List<String> lines = new ArrayList<>();
         for (DatasetChange change : ready.changes()) {
             StringBuilder line = new StringBuilder("%s: %s (%s)"
@@ -30,7 +38,11 @@ public record Published(DataVersion version, String summary) {
         if (!strays.isEmpty()) {
             lines.add("Not read: " + String.join(", ", strays));
         }
-        return new Published(ready.publication().version(), String.join("\n", lines));
+        ready.lack()
+                .ifPresent(
+                        _ -> lines.add("These rows are stored, and wait for further changes before they are served."));
+        views.forEach(view -> lines.add(view.line()));
+        return new Published(served, String.join("\n", lines));
     }
 
     private static String outcomeOf(DatasetChange change, Set<DatasetName> delivered, PublishRequest request) {

@@ -9,29 +9,51 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Where a table differs from its dataset's earlier versions. It has only positions of rows, and no key or cell.
+ * Which of a table's rows are new since its dataset's earlier versions. It has only positions of rows, and no key or cell.
  *
  * @param batches the first row of each batch that was added at the end, in order. The first is 0, unless nothing was recorded
- * @param witnesses rows that were new in the last version that did more than add at the end, in order, or a sample of them.
- *     Nothing says where that version dropped or changed rows, so every sum must hide those among enough of these
+ * @param isRewritten whether a version has done more than add at the end. Nothing says where it dropped or changed rows, so every sum
+ *     must hide those among enough {@link Changes}
+ * @param arrivals rows that were new in the last such version, in order, or a sample of them
  */
-public record RowHistory(List<Long> batches, List<Long> witnesses) {
+public record RowHistory(List<Long> batches, boolean isRewritten, List<Long> arrivals) {
     /** Of a table that was published before its site kept this record. */
-    static final RowHistory UNRECORDED = new RowHistory(List.of(), List.of());
+    static final RowHistory UNRECORDED = new RowHistory(List.of(), false, List.of());
 
-    public static final RowHistory FIRST = new RowHistory(List.of(0L), List.of());
+    public static final RowHistory FIRST = new RowHistory(List.of(0L), false, List.of());
+
+    private static final String NO_ARRIVALS = "none";
+
+    static RowHistory ofRewrite(List<Long> arrivals) {
+        return new RowHistory(List.of(0L), true, arrivals);
+    }
 
     /** Whether the row is new since the last version that did more than add at the end. */
     public boolean hidesChanges(long row) {
-        return (batches.size() > 1 && row >= batches.get(1)) || Collections.binarySearch(witnesses, row) >= 0;
+        return (batches.size() > 1 && row >= batches.get(1)) || Collections.binarySearch(arrivals, row) >= 0;
     }
 
-    /** How many of the table's rows were new when its rows last changed. Empty if no change is recorded. */
-    OptionalLong latestNewRows(long rows) {
+    /** Whether it came with the last change. */
+    boolean isAmongNewest(long row) {
+        return batches.size() > 1 ? row >= batches.getLast() : hidesChanges(row);
+    }
+
+    /** A number that only rows which arrived together share. */
+    long batchOf(long row) {
+        int found = Collections.binarySearch(batches, row);
+        return Collections.binarySearch(arrivals, row) >= 0 ? batches.size() : Math.abs(found + 1) - 1;
+    }
+
+    /**
+     * How many rows came or went when the table's rows last changed. Empty if no change is recorded.
+     *
+     * @param left with the last rewrite
+     */
+    OptionalLong latestChanges(long rows, long left) {
         if (batches.size() > 1) {
             return OptionalLong.of(rows - batches.getLast());
         }
-        return witnesses.isEmpty() ? OptionalLong.empty() : OptionalLong.of(witnesses.size());
+        return isRewritten ? OptionalLong.of(arrivals.size() + left) : OptionalLong.empty();
     }
 
     RowHistory withBatchesFrom(Collection<Long> rows) {
@@ -40,17 +62,23 @@ public record RowHistory(List<Long> batches, List<Long> witnesses) {
                         .distinct()
                         .sorted()
                         .toList(),
-                witnesses);
+                isRewritten,
+                arrivals);
     }
 
     /** Runs of rows, as in {@code 0 5200; 17 4900-5199}. */
     String text() {
-        return batches.isEmpty() ? "" : runsOf(batches) + "; " + runsOf(witnesses);
+        return batches.isEmpty()
+                ? ""
+                : runsOf(batches) + "; " + (isRewritten && arrivals.isEmpty() ? NO_ARRIVALS : runsOf(arrivals));
     }
 
     static RowHistory parse(String text) {
+        if (text.isEmpty()) {
+            return UNRECORDED;
+        }
         String[] lists = text.split("; ", 2);
-        return text.isEmpty() ? UNRECORDED : new RowHistory(rowsOf(lists[0]), rowsOf(lists[lists.length - 1]));
+        return new RowHistory(rowsOf(lists[0]), !lists[1].isEmpty(), rowsOf(lists[1].replace(NO_ARRIVALS, "")));
     }
 
     private static String runsOf(List<Long> rows) {
@@ -69,7 +97,7 @@ public record RowHistory(List<Long> batches, List<Long> witnesses) {
                 .filter(run -> !run.isEmpty())
                 .map(run -> run.split("-", 2))
                 .flatMap(ends -> LongStream.rangeClosed(Long.parseLong(ends[0]), Long.parseLong(ends[ends.length - 1]))
-                        .limit(RowChanges.MOST_WITNESSES)
+                        .limit(2 * RowSample.MOST)
                         .boxed())
                 .toList();
     }

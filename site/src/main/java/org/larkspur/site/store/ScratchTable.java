@@ -30,7 +30,7 @@ public final class ScratchTable implements AutoCloseable {
                     new SegmentedTable(new SegmentList(List.of(segment)), List.of(file)),
                     Map.of(),
                     List.of(),
-                    RowHistory.FIRST);
+                    Map.of());
         } finally {
             Files.deleteIfExists(secret);
             draft.delete();

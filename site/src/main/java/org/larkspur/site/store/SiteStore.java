@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Freshness;
 import org.larkspur.algebra.catalog.KeyDigest;
@@ -52,11 +56,19 @@ public final class SiteStore implements AutoCloseable {
     /** Held by whoever changes the disks. Pinning never takes it. */
     private final ReentrantLock disks = new ReentrantLock();
 
+    private volatile Consumer<Runnable> erasure = Runnable::run;
+
     private final LedgerConfirmations ledger = new LedgerConfirmations();
     private boolean closed;
 
     /** What the site announces. */
     public record Current(Snapshot snapshot, PublicationState publication) {}
+
+    private record Outcome(Publisher.Ready ready, DataVersion served, List<ViewState> views) {
+        Published report(Map<DatasetName, Long> read, List<String> strays, PublishRequest request) {
+            return Published.of(ready, served, views, read, strays, request);
+        }
+    }
 
     private interface Delivery {
         List<Part> to(SiteStore store) throws IOException;
@@ -172,7 +184,7 @@ public final class SiteStore implements AutoCloseable {
         this.importer = new TableImporter(directory, archive, settings);
         this.restorer = new TableRestorer(directory, archive, importer, settings.keyDigestSecret());
         this.linking = new Linking(
-                new Publisher(settings, directory, archive, restorer),
+                new Publisher(settings, directory, archive, restorer, importer),
                 importer,
                 versions,
                 this::publishLinks,
@@ -186,7 +198,16 @@ public final class SiteStore implements AutoCloseable {
     }
 
     private void publishLinks(Linking.Tables tables) throws IOException {
-        publish(_ -> tables.make(), _ -> {}, false);
+        publish(
+                _ -> {
+                    if (versions.waiting().isPresent()) {
+                        throw new ImportException("a publication waits, so no link can be made. Publish again first");
+                    }
+                    return tables.make();
+                },
+                _ -> {},
+                false,
+                false);
     }
 
     /** For what it announces. To read its blocks, pin it. */
@@ -201,6 +222,29 @@ public final class SiteStore implements AutoCloseable {
 
     public Pin pinCurrent() {
         return versions.pinCurrent();
+    }
+
+    /**
+     * The newest version that answers all these views, and has these datasets as the current one describes them. Otherwise the
+     * current one, whose checks then refuse the job.
+     *
+     * @param views is asked only if any view waits
+     */
+    public Pin pinAnswering(Function<Snapshot, Set<String>> views, Set<DatasetName> datasets) {
+        Pin current = pinCurrent();
+        List<Publication> held = versions.publications();
+        if (held.getLast().waitingViews().isEmpty()) {
+            return current;
+        }
+        try (current) {
+            Snapshot now = current.snapshot();
+            Optional<Pin> older = Versions.answering(held, views.apply(now)).flatMap(own -> pin(own.version()));
+            if (older.isPresent() && older.get().snapshot().describesAs(now, datasets)) {
+                return older.get();
+            }
+            older.ifPresent(Pin::close);
+            return pinCurrent();
+        }
     }
 
     /** Empty if the site does not hold that version. */
@@ -264,13 +308,25 @@ public final class SiteStore implements AutoCloseable {
         return versions.publications().stream().map(Publication::version).toList();
     }
 
-    /** The days that the owner has stated for that version's datasets. */
+    /** The days that the owner has stated for that version's datasets and, if it is the current one, for their views. */
     public Map<DatasetName, Freshness> freshnessOf(DataVersion version) {
-        return versions.publications().stream()
-                .filter(held -> held.version().equals(version.whole()))
+        Snapshot current = current();
+        List<Publication> held = versions.publications();
+        if (current.version().equals(version.whole())
+                && held.getLast().version().equals(version.whole())) {
+            return ViewState.datesOf(
+                    ViewState.allOf(held, Optional.empty(), settings.declared().get(), current.holdings()));
+        }
+        return held.stream()
+                .filter(own -> own.version().equals(version.whole()))
                 .findAny()
                 .map(Publication::dates)
                 .orElse(Map.of());
+    }
+
+    /** @param guard is given what forgets the earlier versions. It runs that, and ends the jobs that were using them */
+    public void onErase(Consumer<Runnable> guard) {
+        erasure = guard;
     }
 
     /** The listener runs on the publisher's thread, once the new version is current. */
@@ -300,9 +356,9 @@ public final class SiteStore implements AutoCloseable {
     private Published redate(PublishRequest request) throws IOException {
         disks.lock();
         try {
-            Publication served = versions.publications().getLast();
-            List<Part> parts = new DateRule(request, served).dated(served.ownParts());
-            return Published.of(publish(_ -> parts, _ -> {}, request.dryRun()), Map.of(), List.of(), request);
+            Publication stored = versions.stored();
+            List<Part> parts = new DateRule(request, stored).dated(stored.ownParts());
+            return publish(_ -> parts, _ -> {}, request.dryRun(), false).report(Map.of(), List.of(), request);
         } finally {
             disks.unlock();
         }
@@ -314,11 +370,13 @@ public final class SiteStore implements AutoCloseable {
         SourceStamps stamps = SourceStamps.of(folder);
         disks.lock();
         try {
-            Publication served = versions.publications().getLast();
+            Publication served = versions.stored();
             Map<DatasetName, Path> sources = SourceFiles.in(folder);
             Set<DatasetName> delivered = sources.keySet();
-            List<String> strays =
-                    StrayFiles.in(folder, delivered, current().tables().keySet());
+            List<String> strays = StrayFiles.in(
+                    folder,
+                    delivered,
+                    served.ownParts().stream().map(Part::dataset).collect(Collectors.toSet()));
             for (Part part : served.parts()) {
                 restorer.mendSchema(part);
             }
@@ -335,8 +393,12 @@ public final class SiteStore implements AutoCloseable {
                         read.put(part.dataset(), directory.table(part.table()).rows()));
                 return new DateRule(request, served).dated(append ? appender.append(sources, parts, served) : parts);
             };
-            Publisher.Ready ready = publish(delivery, found -> drops.check(found, folder), request.dryRun());
-            return Published.of(ready, read, strays, request);
+            return publish(
+                            delivery,
+                            found -> drops.check(found, folder),
+                            request.dryRun(),
+                            request.mode() == Mode.ERASE)
+                    .report(read, strays, request);
         } finally {
             disks.unlock();
         }
@@ -345,7 +407,7 @@ public final class SiteStore implements AutoCloseable {
     public DataVersion publish(Map<DatasetName, RowSource> datasets) throws IOException {
         disks.lock();
         try {
-            publish(_ -> importer.fromMemory(datasets), _ -> {}, false);
+            publish(_ -> importer.fromMemory(datasets), _ -> {}, false, false);
             return current().version();
         } finally {
             disks.unlock();
@@ -408,7 +470,7 @@ public final class SiteStore implements AutoCloseable {
                 }
                 directory.unmapDropped();
                 directory.checks().scrub(scrubBytes);
-                restorer.scrubCopies(versions.parts(), scrubBytes);
+                restorer.scrubCopies(versions.parts(directory), scrubBytes);
             }
         } finally {
             disks.unlock();
@@ -441,27 +503,30 @@ public final class SiteStore implements AutoCloseable {
     private void publishFirst(Delivery delivery, List<UnlistedTable> unlisted) throws IOException {
         UnlistedTables earlier = UnlistedTables.in(settings.folder(), directory, archive, unlisted);
         recorder.spareUntilServing(earlier.lists());
-        publish(_ -> earlier.requireMostRowsKept(delivery.to(this), directory), _ -> {}, false);
+        publish(_ -> earlier.requireMostRowsKept(delivery.to(this), directory), _ -> {}, false, false);
     }
 
-    private Publisher.Ready publish(Delivery delivery, Publisher.LossCheck drops, boolean dryRun) throws IOException {
+    private Outcome publish(Delivery delivery, Publisher.LossCheck drops, boolean dryRun, boolean erases)
+            throws IOException {
         disks.lock();
         try {
             if (closed) {
                 throw new IOException("the site is stopping");
             }
             List<Publication> served = versions.publications();
-            Publisher.Ready ready = new Publisher(settings, directory, archive, restorer)
+            Publisher.Ready ready = new Publisher(settings, directory, archive, restorer, importer)
                     .prepare(
                             versions,
                             linking.completed(delivery.to(this)),
                             missed.get().map(NumberedVersion::version),
-                            drops);
+                            drops,
+                            erases);
+            Outcome outcome = outcomeOf(ready, erases);
             if (dryRun) {
-                return ready;
+                return outcome;
             }
             Publication next = ready.publication();
-            if (!served.isEmpty()) {
+            if (!served.isEmpty() && ready.lack().isEmpty()) {
                 catchUp();
                 // A site that is behind talks to no coordinator. It may only publish again what the ledger or its disks
                 // have seen.
@@ -472,10 +537,17 @@ public final class SiteStore implements AutoCloseable {
                         .filter(dataset -> served.getLast().part(dataset).isEmpty() && !seen.contains(dataset.name()))
                         .toList());
             }
-            recorder.commit(next);
+            if (ready.lack().isPresent()) {
+                recorder.hold(next, ready.lack().get());
+            } else if (erases) {
+                recorder.commitAlone(next);
+                erasure.accept(versions::forgetAllButCurrent);
+            } else {
+                recorder.commit(next);
+            }
             catchUp();
             listeners.forEach(Runnable::run);
-            return ready;
+            return outcome;
         } finally {
             try {
                 if (!closed) {
@@ -487,6 +559,27 @@ public final class SiteStore implements AutoCloseable {
                 disks.unlock();
             }
         }
+    }
+
+    private Outcome outcomeOf(Publisher.Ready ready, boolean erases) {
+        List<Publication> held = new ArrayList<>(erases ? List.of() : versions.publications());
+        if (ready.lack().isEmpty()) {
+            held.add(ready.publication());
+        }
+        return new Outcome(
+                ready,
+                held.getLast().version(),
+                settings.needsApprovals().getAsBoolean()
+                        ? ViewState.allOf(
+                                held,
+                                ready.lack(),
+                                settings.declared().get(),
+                                held.getLast().ownParts().stream()
+                                        .map(part -> directory
+                                                .table(part.table())
+                                                .holding(settings.site(), part.dataset(), Map.of()))
+                                        .toList())
+                        : List.of());
     }
 
     private void catchUp() {

@@ -84,4 +84,15 @@ public record Snapshot(
     public List<Holding> holdings() {
         return tables.values().stream().map(Table::holding).toList();
     }
+
+    /** Whether those of the datasets that the other has are here too, with the same columns and levels. */
+    boolean describesAs(Snapshot other, Set<DatasetName> datasets) {
+        return datasets.stream()
+                .filter(other.tables::containsKey)
+                .allMatch(dataset -> tables.containsKey(dataset)
+                        && tables.get(dataset)
+                                .holding()
+                                .schema()
+                                .equals(other.tables.get(dataset).holding().schema()));
+    }
 }

@@ -2,14 +2,18 @@ package org.larkspur.site.store;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.ingest.BorrowerColumns;
+import org.larkspur.site.store.Covers.Copies;
+import org.larkspur.site.store.Covers.Cover;
 import org.larkspur.site.store.Publication.Part;
 
 /** Makes a publication's tables into what jobs read, with the hashes of their keys. */
@@ -53,13 +57,56 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
 
     private MappedTable mapped(Part part, DatasetName name, List<Table.Earlier> beginnings, Publication publication)
             throws IOException {
+        Map<String, Changes> changes =
+                new HashMap<>(Map.of(Changes.WHOLE, changesOf(part, Changes.WHOLE, publication)));
+        for (String view : part.covers().views().keySet()) {
+            changes.put(view, changesOf(part, view, publication));
+        }
         return new MappedTable(
                 settings.site(),
                 name,
                 directory.table(part.table()),
                 new UnitsRule(settings, directory).of(part),
                 beginnings,
-                new BatchRule(settings, directory, restorer).historyOf(part, publication));
+                changes);
+    }
+
+    private Changes changesOf(Part part, String view, Publication publication) throws IOException {
+        Cover own = part.coverOf(view);
+        RowHistory history = own.history().isEmpty()
+                ? new UnrecordedBatches(settings, directory, restorer).historyOf(part, publication)
+                : RowHistory.parse(own.history());
+        Map<Copies, Snapshot> copies = new EnumMap<>(Copies.class);
+        StringBuilder name = new StringBuilder(history.text() + " " + own.lack().isEmpty());
+        for (Copies kind : Copies.values()) {
+            Optional<KeyDigest> keys = copiesOf(part, view, kind).map(SegmentedTable::keys);
+            Map<DatasetName, Table> tables = new HashMap<>();
+            Map<KeyDigest, Table> keyHashes = new HashMap<>();
+            for (Part other : publication.beside(part, directory)) {
+                Optional<SegmentedTable> rows =
+                        copiesOf(other, view, kind).filter(some -> keys.equals(Optional.of(some.keys())));
+                if (rows.isPresent()) {
+                    MappedTable table = new MappedTable(
+                            settings.site(), other.dataset(), rows.get(), Map.of(), List.of(), Map.of());
+                    tables.put(other.dataset(), table);
+                    keyHashes.put(rows.get().keys(), new KeyHashes(table, settings.siteSecret()));
+                    name.append(" " + kind + rows.get().list().id());
+                }
+            }
+            keys.ifPresent(_ -> copies.put(kind, new Snapshot(publication.version(), tables, keyHashes)));
+        }
+        return new Changes(
+                Sha256.hex(name.toString()),
+                own.lack().isEmpty(),
+                history,
+                Optional.ofNullable(copies.get(Copies.LEFT)),
+                Optional.ofNullable(copies.get(Copies.BEFORE))
+                        .filter(_ -> copies.containsKey(Copies.AFTER))
+                        .map(before -> new Changes.Matured(before, copies.get(Copies.AFTER))));
+    }
+
+    private Optional<SegmentedTable> copiesOf(Part part, String view, Copies kind) {
+        return part.coverOf(view).table(kind).flatMap(table -> SideTables.find(table, directory));
     }
 
     private List<Table.Earlier> beginningsOf(Part part, Versions versions) throws IOException {

@@ -81,8 +81,8 @@ final class StackedTable implements StoredTable {
 
     /** Several ranges have no one history, so each is judged by its own: see {@link Snapshot#byLender}. */
     @Override
-    public RowHistory history() {
-        return ranges.size() == 1 ? ranges.getFirst().history() : RowHistory.FIRST;
+    public Changes changes(String view) {
+        return ranges.size() == 1 ? ranges.getFirst().changes(view) : Changes.NONE;
     }
 
     @Override

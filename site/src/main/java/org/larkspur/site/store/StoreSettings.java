@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 
@@ -21,6 +22,7 @@ import org.larkspur.algebra.id.SiteId;
  * @param currency that of its amounts, or empty
  * @param trial whether it takes an export without a control total, a currency or stated kinds
  * @param isLinked whether the policy, as it stands, names a dataset under {@code links}
+ * @param declared the policy's segments and outcomes, as they stand
  */
 public record StoreSettings(
         SiteId site,
@@ -34,7 +36,38 @@ public record StoreSettings(
         BooleanSupplier needsApprovals,
         String currency,
         boolean trial,
-        Predicate<DatasetName> isLinked) {
+        Predicate<DatasetName> isLinked,
+        Supplier<? extends Declarations> declared) {
+    /** For a store whose policy declares no segment or outcome. */
+    public StoreSettings(
+            SiteId site,
+            Path folder,
+            Path archiveFolder,
+            Secret keyDigestSecret,
+            Secret siteSecret,
+            IntSupplier threshold,
+            Duration grace,
+            List<Path> logFolders,
+            BooleanSupplier needsApprovals,
+            String currency,
+            boolean trial,
+            Predicate<DatasetName> isLinked) {
+        this(
+                site,
+                folder,
+                archiveFolder,
+                keyDigestSecret,
+                siteSecret,
+                threshold,
+                grace,
+                logFolders,
+                needsApprovals,
+                currency,
+                trial,
+                isLinked,
+                () -> Declarations.NONE);
+    }
+
     /** For a store that links nothing. */
     public StoreSettings(
             SiteId site,
@@ -84,5 +117,22 @@ public record StoreSettings(
                 () -> false,
                 "",
                 true);
+    }
+
+    public StoreSettings declaring(Supplier<? extends Declarations> policy) {
+        return new StoreSettings(
+                site,
+                folder,
+                archiveFolder,
+                keyDigestSecret,
+                siteSecret,
+                threshold,
+                grace,
+                logFolders,
+                needsApprovals,
+                currency,
+                trial,
+                isLinked,
+                policy);
     }
 }

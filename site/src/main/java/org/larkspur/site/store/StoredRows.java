@@ -6,6 +6,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import org.larkspur.algebra.catalog.Schema;
@@ -54,7 +55,12 @@ record StoredRows(List<TableFile> files) implements RowSource {
     }
 
     Cursor from(long row) {
-        return new Cursor(files, row);
+        return new Cursor(files, row, null);
+    }
+
+    /** Its other cells hold anything. */
+    Cursor from(long row, BitSet columns) {
+        return new Cursor(files, row, columns);
     }
 
     /** A place among the rows. Ask {@link #hasRow} before each use. */
@@ -63,6 +69,7 @@ record StoredRows(List<TableFile> files) implements RowSource {
         private static final int TILE_ROWS = BlockDirectory.PIECE_ROWS;
 
         private final Deque<TableFile> files;
+        private final BitSet columns;
         private final BlockBuffer buffer = new BlockBuffer();
         private long[] keys = {};
         private double[] cells = {};
@@ -72,7 +79,9 @@ record StoredRows(List<TableFile> files) implements RowSource {
         private int rowInBlock;
         private long rowInFile;
 
-        private Cursor(List<TableFile> files, long row) {
+        /** @param columns null for all */
+        private Cursor(List<TableFile> files, long row, BitSet columns) {
+            this.columns = columns;
             this.files = new ArrayDeque<>(files);
             this.rowInFile = row;
         }
@@ -106,8 +115,12 @@ record StoredRows(List<TableFile> files) implements RowSource {
         }
 
         void skip() {
-            rowInBlock++;
-            rowInFile++;
+            skip(1);
+        }
+
+        void skip(long rows) {
+            rowInBlock = (int) Math.min(rowInBlock + rows, keys.length);
+            rowInFile += rows;
         }
 
         boolean hasCellsOf(Cursor other) {
@@ -123,7 +136,8 @@ record StoredRows(List<TableFile> files) implements RowSource {
         private void loadTile() {
             int first = rowInBlock - rowInBlock % TILE_ROWS;
             int count = Math.min(TILE_ROWS, keys.length - first);
-            MemorySegment tile = reader.rows(ColumnSets.all(width), first, count, MemorySegment.NULL);
+            MemorySegment tile =
+                    reader.rows(columns == null ? ColumnSets.all(width) : columns, first, count, MemorySegment.NULL);
             cells = cells.length < count * width ? new double[count * width] : cells;
             MemorySegment.copy(tile, ValueLayout.JAVA_DOUBLE, 0, cells, 0, count * width);
             endOfTile = first + count;

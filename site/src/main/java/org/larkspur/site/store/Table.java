@@ -57,8 +57,13 @@ public interface Table {
     }
 
     /** It outlasts a restart, and the earlier versions themselves. */
+    default Changes changes(String view) {
+        return Changes.NONE;
+    }
+
+    /** The whole book's. */
     default RowHistory history() {
-        return RowHistory.FIRST;
+        return changes(Changes.WHOLE).history();
     }
 
     /** No person has more of its rows. It is 1 if the rows do not name their borrowers. */

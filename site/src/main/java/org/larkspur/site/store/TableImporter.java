@@ -203,7 +203,7 @@ final class TableImporter {
     }
 
     private Optional<Part> served(DatasetName dataset) {
-        return archive.publications().reversed().stream().findFirst().flatMap(current -> current.part(dataset));
+        return archive.stored().flatMap(latest -> latest.part(dataset));
     }
 
     private SegmentedTable tableOf(Part part) {

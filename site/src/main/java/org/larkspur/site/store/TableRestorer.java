@@ -153,6 +153,13 @@ final class TableRestorer {
                 }
             });
         }
+        for (Part side : publication.parts().stream().flatMap(Part::sideParts).toList()) {
+            if (restores(side)) {
+                mendLists(side);
+            } else {
+                LOG.warn("A record of how '{}' has changed is lost, so it counts for less cover", side.dataset());
+            }
+        }
     }
 
     private boolean restores(Part part) throws IOException {

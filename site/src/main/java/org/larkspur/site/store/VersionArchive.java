@@ -43,6 +43,10 @@ public final class VersionArchive {
         return versions.record().publications();
     }
 
+    Optional<Publication> stored() {
+        return versions.record().stored();
+    }
+
     /** The tables that were published lately, served or not. Only their fingerprints are kept. */
     List<Publication.Part> history() {
         return versions.record().tables();
@@ -87,8 +91,9 @@ public final class VersionArchive {
     }
 
     /** Leaves out what the site works out or forgets by itself, so that one full export gives the hash of many appends. Empty if a schema is lost. */
-    String hashOfSchemas(Publication publication, Secret siteSecret) throws IOException {
+    String hashOfSchemas(Publication publication, List<DataVersion> waiting, Secret siteSecret) throws IOException {
         StringBuilder text = new StringBuilder("schemas");
+        waiting.forEach(text::append);
         for (Publication.Part part : publication.ownParts()) {
             if (part.needsCopy() && !isSchema(schema(part.schema()), part.schema())) {
                 return "";

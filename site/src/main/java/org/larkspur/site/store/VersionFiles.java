@@ -81,8 +81,8 @@ public final class VersionFiles {
                 .toList();
         Durable.write(
                 archiveFolder.resolve(HISTORY),
-                CheckedJson.encode(
-                        new VersionRecord(first, earlier, List.of(), List.of(), publications, tables, List.of())));
+                CheckedJson.encode(new VersionRecord(
+                        first, earlier, List.of(), List.of(), publications, tables, List.of(), List.of())));
     }
 
     public static void requireKnownFormat(Path file, int format) throws IOException {

@@ -1,6 +1,7 @@
 package org.larkspur.site.store;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.larkspur.protocol.codec.NumberedVersion;
  * @param publications those that jobs may still use, oldest first
  * @param tables those that were published lately, served or not, each dataset's latest first
  * @param retired those of the publications on which no new job may begin
+ * @param waiting at most one: a later publication, which is stored but not served
  */
 @JsonIgnoreProperties("appended") // A stored list may have hashes of files without keys, which nothing needs.
 record VersionRecord(
@@ -28,9 +30,14 @@ record VersionRecord(
         List<NumberedVersion> lastServed,
         List<Publication> publications,
         List<Publication.Part> tables,
-        List<DataVersion> retired) {
+        List<DataVersion> retired,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Waiting> waiting) {
+    /** @param lack why, for the owner */
+    record Waiting(Publication publication, String lack) {}
+
     static final VersionRecord EMPTY = new VersionRecord(
             new NumberedVersion(0, new DataVersion("none"), Map.of()),
+            List.of(),
             List.of(),
             List.of(),
             List.of(),
@@ -48,6 +55,7 @@ record VersionRecord(
 
     VersionRecord {
         lastServed = Objects.requireNonNullElse(lastServed, List.of());
+        waiting = Objects.requireNonNullElse(waiting, List.of());
     }
 
     /** Whether the latest publication is that one, or came after it. */
@@ -71,8 +79,14 @@ record VersionRecord(
         return lastServed.stream().findAny().orElse(latest);
     }
 
-    boolean endsWith(Publication publication) {
-        return !publications.isEmpty() && publications.getLast().equals(publication);
+    boolean endsWith(Publication publication, List<Waiting> later) {
+        return !publications.isEmpty() && publications.getLast().equals(publication) && waiting.equals(later);
+    }
+
+    /** The latest that the owner has published, served or not. */
+    Optional<Publication> stored() {
+        return Stream.concat(waiting.stream().map(Waiting::publication), publications.reversed().stream())
+                .findFirst();
     }
 
     private List<String> latestAndEarlier(long most) {
@@ -81,13 +95,13 @@ record VersionRecord(
                 .toList();
     }
 
-    /** @param served ends with the snapshot's publication, which takes the next number unless it is current already, with the same schemas */
-    VersionRecord serving(List<Publication> served, Snapshot current, String schemas) {
-        boolean same = endsWith(served.getLast());
+    /** @param served ends with the snapshot's publication, which takes the next number unless it is current already, with the same schemas and the same one waiting */
+    VersionRecord serving(List<Publication> served, List<Waiting> later, Snapshot current, String schemas) {
+        boolean same = endsWith(served.getLast(), later);
         List<String> before = same ? earlier : latestAndEarlier(PUBLICATIONS_REMEMBERED);
         NumberedVersion numbered =
                 NumberedVersion.of(latest.number() + (same ? 0 : 1), current.version(), schemas, current.holdings());
-        return new VersionRecord(numbered, before, missed, lastServed, served, tables, retired)
+        return new VersionRecord(numbered, before, missed, lastServed, served, tables, retired, later)
                 .remembering(served.getLast());
     }
 
@@ -106,7 +120,8 @@ record VersionRecord(
                 List.of(),
                 publications,
                 tables,
-                retired);
+                retired,
+                waiting);
     }
 
     VersionRecord missing(Optional<NumberedVersion> seen) {
@@ -117,15 +132,16 @@ record VersionRecord(
                 seen.map(_ -> served()).stream().toList(),
                 publications,
                 tables,
-                retired);
+                retired,
+                waiting);
     }
 
     VersionRecord listing(List<Publication> served, List<DataVersion> closed) {
-        return new VersionRecord(latest, earlier, missed, lastServed, served, tables, closed);
+        return new VersionRecord(latest, earlier, missed, lastServed, served, tables, closed, waiting);
     }
 
     VersionRecord withTables(List<Publication.Part> history) {
-        return new VersionRecord(latest, earlier, missed, lastServed, publications, history, retired);
+        return new VersionRecord(latest, earlier, missed, lastServed, publications, history, retired, waiting);
     }
 
     VersionRecord remembering(Publication publication) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.site.store.Publication.Part;
+import org.larkspur.site.store.VersionRecord.Waiting;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,23 +51,28 @@ final class VersionRecorder {
         unlisted = tables;
     }
 
-    /** Serves the recorded versions again. Only the last must come back. */
+    /** Serves the recorded versions again. Only the last must come back, and one that waits. */
     void recover(List<Publication> recorded, Optional<Path> spares, StartChecks checks) throws IOException {
+        List<Waiting> waiting = files.record().waiting();
+        List<Publication> stored = new ArrayList<>(recorded);
+        waiting.forEach(later -> stored.add(later.publication()));
         restorer.leaveUnread(
-                recorded.reversed().stream()
+                stored.reversed().stream()
                         .flatMap(version -> version.parts().stream())
                         .toList(),
                 checks);
-        for (Publication version : recorded) {
+        for (Publication version : stored) {
             for (Part part : version.parts()) {
                 restorer.makeRoom(part.table());
             }
         }
         Publication last = recorded.getLast();
-        try {
-            restorer.restore(last, spares);
-        } catch (ImportException e) {
-            throw archive.cannotRebuild(last.version(), e);
+        for (Publication needed : stored.subList(recorded.size() - 1, stored.size())) {
+            try {
+                restorer.restore(needed, spares);
+            } catch (ImportException e) {
+                throw archive.cannotRebuild(needed.version(), e);
+            }
         }
         recorded.subList(0, recorded.size() - 1).forEach(this::recoverOld);
         if (!directory.checks().intact()) {
@@ -74,7 +80,7 @@ final class VersionRecorder {
             throw new IOException("a table in %s is damaged".formatted(settings.folder()));
         }
         versions.retire(files.record().retired());
-        serve(Publication.of(last.parts(), settings.siteSecret()), settings.grace(), files::update);
+        serve(Publication.of(last.parts(), settings.siteSecret()), waiting, settings.grace(), files::update);
     }
 
     private void recoverOld(Publication old) {
@@ -92,20 +98,34 @@ final class VersionRecorder {
 
     /** Serves a new publication, once it is on the disks. */
     void commit(Publication next) throws IOException {
-        serve(next, Duration.ZERO, files::publish);
+        serve(next, List.of(), Duration.ZERO, files::publish);
+    }
+
+    /** Stores it in the place of any other that waits. It takes a number, so that a disk which lacks it is known to be old. */
+    void hold(Publication next, String lack) throws IOException {
+        serve(versions.publications().getLast(), List.of(new Waiting(next, lack)), Duration.ZERO, files::publish);
+        LOG.info("Version {} is stored, and waits: {}", next.version(), lack);
+    }
+
+    /** One write makes it current and leaves no list that names an earlier table, so a start after a crash deletes them too. */
+    void commitAlone(Publication next) throws IOException {
+        serve(next, List.of(), Duration.ZERO, record -> {
+            directory.spared().release();
+            files.publish(record.listing(List.of(next), List.of()).withTables(next.parts()));
+        });
     }
 
     private interface Write {
         void of(VersionRecord record) throws IOException;
     }
 
-    private void serve(Publication next, Duration grace, Write write) throws IOException {
+    private void serve(Publication next, List<Waiting> later, Duration grace, Write write) throws IOException {
         Snapshot snapshot = snapshots.of(next, versions);
         List<Publication> all = new ArrayList<>(versions.publications());
         all.removeIf(known -> known.version().equals(next.version()));
         all.add(next);
-        write.of(files.record().missing(missed.get()).serving(all, snapshot, schemasOf(next)));
-        versions.makeCurrent(next, snapshot, grace, files.record().latest());
+        write.of(files.record().missing(missed.get()).serving(all, later, snapshot, schemasOf(next, later)));
+        versions.makeCurrent(next, snapshot, later, grace, files.record().latest());
         if (missed.complaint().isEmpty()) {
             LOG.info("Serving version {}", next.version());
             snapshot.tables().forEach((dataset, table) -> LOG.info("Dataset '{}' has {} rows", dataset, table.rows()));
@@ -113,11 +133,14 @@ final class VersionRecorder {
     }
 
     /** The hash is made once, since a later release may write the same schema in other words. */
-    private String schemasOf(Publication next) throws IOException {
+    private String schemasOf(Publication next, List<Waiting> later) throws IOException {
         VersionRecord record = files.record();
-        return record.endsWith(next) && !record.latest().schemas().isEmpty()
+        return record.endsWith(next, later) && !record.latest().schemas().isEmpty()
                 ? record.latest().schemas()
-                : archive.hashOfSchemas(next, settings.siteSecret());
+                : archive.hashOfSchemas(
+                        next,
+                        later.stream().map(own -> own.publication().version()).toList(),
+                        settings.siteSecret());
     }
 
     /** @return whether the site has caught up with a publication that it had missed, and so has a new number to announce */
@@ -147,7 +170,7 @@ final class VersionRecorder {
                 return;
             }
             List<Publication> served = versions.publications();
-            List<Part> parts = versions.parts();
+            List<Part> parts = versions.parts(directory);
             List<SegmentList> lists = parts.stream()
                     .map(part -> directory.listOf(part.table()).orElseThrow())
                     .toList();

@@ -38,7 +38,7 @@ final class VersionRule {
         this.threshold = settings.threshold().getAsInt();
     }
 
-    void check(Publication last, Publication next) throws IOException {
+    Optional<String> objectionTo(Publication last, Publication next) throws IOException {
         Set<Publication.Part> earlier = new LinkedHashSet<>(last.parts());
         earlier.addAll(archive.history());
         for (Publication.Part before : earlier) {
@@ -49,13 +49,14 @@ final class VersionRule {
                 try {
                     compare(before, directory.table(after));
                 } catch (FewChanges few) {
-                    throw new ImportException(
-                            "TOO_FEW_ROWS: dataset '%s' differs from an earlier version in %s; it must differ in none, or in at least %d. Hold the change back until so many rows are new or changed, and have any partner hold back the same keys"
+                    return Optional.of(
+                            "dataset '%s' differs from an earlier version in %s; it must differ in none, or in at least %d"
                                     .formatted(before.dataset(), few.getMessage(), threshold));
                 }
             }
         }
         requireWaivers();
+        return Optional.empty();
     }
 
     /** The segments that both tables have are not read. */

@@ -1,16 +1,22 @@
 package org.larkspur.site.store;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.codec.NumberedVersion;
+import org.larkspur.site.store.VersionRecord.Waiting;
 
 /** The versions that jobs can pin, oldest first. No call waits for a disk. */
 final class Versions {
     private final SequencedMap<DataVersion, Served> served = new LinkedHashMap<>();
+    private List<Waiting> waiting = List.of();
     private int kept;
     private NumberedVersion number = VersionRecord.EMPTY.latest();
 
@@ -19,7 +25,7 @@ final class Versions {
 
     private static final class Served {
         private Publication publication;
-        private final Snapshot snapshot;
+        private Snapshot snapshot;
         private long keptUntilNanos;
         private int pins;
         private boolean retired;
@@ -35,18 +41,20 @@ final class Versions {
         }
     }
 
-    /** A version that is served already keeps its pins, and takes the new schemas. */
+    /** A version that is served already keeps its pins, and takes the new schemas and covers. */
     synchronized void makeCurrent(Publication publication, Snapshot snapshot, Duration grace) {
         Served known = served.get(publication.version());
         Served next = known == null ? new Served(publication, snapshot, grace) : known;
+        next.snapshot = next.publication.hasCoversOf(publication) ? next.snapshot : snapshot;
         next.publication = publication;
         next.retired = false;
         served.putLast(publication.version(), next);
     }
 
     synchronized void makeCurrent(
-            Publication publication, Snapshot snapshot, Duration grace, NumberedVersion asNumber) {
+            Publication publication, Snapshot snapshot, List<Waiting> later, Duration grace, NumberedVersion asNumber) {
         makeCurrent(publication, snapshot, grace);
+        waiting = later;
         number = asNumber;
     }
 
@@ -66,11 +74,46 @@ final class Versions {
         return served.values().stream().map(version -> version.publication).toList();
     }
 
-    List<Publication.Part> parts() {
-        return publications().stream()
-                .flatMap(version -> version.parts().stream())
+    synchronized Optional<Waiting> waiting() {
+        return waiting.stream().findAny();
+    }
+
+    /** The latest that the owner has published, served or not. */
+    synchronized Publication stored() {
+        return waiting().map(Waiting::publication).orElse(served.lastEntry().getValue().publication);
+    }
+
+    /** All the tables that must stay on disk. */
+    List<Publication.Part> parts(TableDirectory directory) {
+        return Stream.concat(publications().stream(), waiting().stream().map(Waiting::publication))
+                .flatMap(version -> Stream.concat(version.parts().stream(), version.sideParts(directory).stream()))
                 .distinct()
                 .toList();
+    }
+
+    /** The newest in which none of these views waits. */
+    static Optional<Publication> answering(List<Publication> held, Set<String> views) {
+        return held.reversed().stream()
+                .filter(version -> Collections.disjoint(version.waitingViews(), views))
+                .findFirst();
+    }
+
+    /** The current one, and each older one that answers some views which no newer one answers together. */
+    synchronized List<DataVersion> inService() {
+        List<Publication> needed = new ArrayList<>();
+        for (Publication version : publications().reversed()) {
+            if (!served.get(version.version()).retired
+                    && needed.stream().noneMatch(newer -> version.waitingViews().containsAll(newer.waitingViews()))) {
+                needed.add(version);
+            }
+        }
+        return needed.stream().map(Publication::version).toList();
+    }
+
+    /** Whatever pins them. */
+    synchronized void forgetAllButCurrent() {
+        DataVersion current = served.lastEntry().getKey();
+        served.keySet().removeIf(version -> !version.equals(current));
     }
 
     synchronized Pin pinCurrent() {
@@ -112,7 +155,11 @@ final class Versions {
      */
     synchronized boolean retireOld() {
         List<DataVersion> before = retired();
-        retire(served.sequencedKeySet().reversed().stream().skip(1L + kept).toList());
+        List<DataVersion> needed = inService();
+        retire(served.sequencedKeySet().reversed().stream()
+                .skip(1L + kept)
+                .filter(version -> !needed.contains(version))
+                .toList());
         boolean dropped = served.values().removeIf(version -> version.retired && version.isUnused());
         return dropped || !retired().equals(before);
     }

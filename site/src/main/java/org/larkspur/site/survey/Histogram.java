@@ -15,7 +15,17 @@ public record Histogram(Grid grid, int flags, Map<Stratum, long[]> counts) {
      * @param batch the first row of their batch
      * @param hides a bit for each rewritten dataset whose changes they hide
      */
-    public record Stratum(int part, long batch, int hides) {}
+    public record Stratum(int part, long batch, int hides) {
+        /** In the place of a batch: rows that have left, or that a changed flag has brought into a cell or among a flag's ones. */
+        public static final long MOVED = -1;
+
+        /** Likewise among a flag's zeros. */
+        public static final long MOVED_ZEROS = -2;
+
+        public boolean isOfTable() {
+            return batch >= 0;
+        }
+    }
 
     /** With the rows of these cells in its first cells, and no others. */
     public Histogram withCells(int[] taken) {

@@ -73,17 +73,18 @@ final class GuardedSite implements AutoCloseable {
         Secret secret = new Secret(Files.writeString(root.resolve("own.key"), "known only to this site"));
         this.store = SiteStore.open(
                 new StoreSettings(
-                        new SiteId("north"),
-                        root.resolve("state"),
-                        root.resolve("marks"),
-                        secret,
-                        secret,
-                        () -> threshold,
-                        Duration.ZERO,
-                        List.of(),
-                        () -> true,
-                        "",
-                        true),
+                                new SiteId("north"),
+                                root.resolve("state"),
+                                root.resolve("marks"),
+                                secret,
+                                secret,
+                                () -> threshold,
+                                Duration.ZERO,
+                                List.of(),
+                                () -> true,
+                                "",
+                                true)
+                        .declaring(policy::current),
                 export(rows));
         this.evaluator = new Evaluator(2, 1 << 26, root.resolve("spill"));
         forgetAllButTheDisk();

@@ -148,7 +148,7 @@ class AppendTest {
                     .with(RowHistory.UNRECORDED);
             Publication version = new Publication(new DataVersion("last"), List.of(part));
             restorer.restore(version, Optional.empty());
-            return new BatchRule(disks.settings(Duration.ZERO), directory, restorer)
+            return new UnrecordedBatches(disks.settings(Duration.ZERO), directory, restorer)
                     .historyOf(part, version)
                     .batches();
         }

@@ -184,7 +184,7 @@ class LinkingTest {
             link(store, "north", IntStream.range(0, 1000).filter(person -> person % 5 > 0));
             link(store, "north", IntStream.range(0, 1000));
 
-            assertThat(store.current().tables().get(BUREAU).history().witnesses())
+            assertThat(store.current().tables().get(BUREAU).history().arrivals())
                     .isEqualTo(
                             LongStream.range(0, 200).map(row -> 5 * row).boxed().toList());
         }

@@ -183,12 +183,7 @@ class TableTest {
         try (TableFile file = TableFile.map(path).orElseThrow()) {
             var list = new SegmentList(List.of(new Segment(footer.id(), rows, 0, 0, BigInteger.ZERO, 0)));
             Table table = new MappedTable(
-                    new SiteId("s"),
-                    LOANS,
-                    new SegmentedTable(list, List.of(file)),
-                    Map.of(),
-                    List.of(),
-                    RowHistory.FIRST);
+                    new SiteId("s"), LOANS, new SegmentedTable(list, List.of(file)), Map.of(), List.of(), Map.of());
             int last = table.blocks() - 1;
             assertThat(table.rows()).isEqualTo(rows);
             assertThat(table.block(last).getAtIndex(ValueLayout.JAVA_DOUBLE, (table.rows() - 1) % Table.BLOCK_ROWS))

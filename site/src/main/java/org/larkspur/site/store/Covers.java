@@ -1,0 +1,93 @@
+package org.larkspur.site.store;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What a publication records of one dataset's views, at a site that needs approvals.
+ *
+ * @param classes names its {@link ClassTable}, or is empty
+ * @param views by name. One that is left out has the cover of the whole book
+ */
+@JsonInclude(JsonInclude.Include.NON_EMPTY)
+public record Covers(String classes, Map<String, Cover> views) {
+    public static final Covers NONE = new Covers("", Map.of());
+
+    /** The tables that hold copies of changed rows: see {@link Changes}. */
+    public enum Copies {
+        LEFT,
+        BEFORE,
+        AFTER
+    }
+
+    /**
+     * @param history the text of its {@link RowHistory}. The whole book's is in its {@link Publication.Part}
+     * @param lack why the view is not answered from this version, for the owner. Empty if it is
+     */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public record Cover(String history, Map<Copies, String> copies, String lack) {
+        public Cover {
+            copies = Collections.unmodifiableMap(new TreeMap<>(copies));
+        }
+
+        static Cover lacking(String lack) {
+            return new Cover("", Map.of(), lack);
+        }
+
+        Optional<TableId> table(Copies kind) {
+            return Optional.ofNullable(copies.get(kind)).map(TableId::new);
+        }
+    }
+
+    /** Jackson leaves out a value that this equals. */
+    static final class Absent {
+        @Override
+        public boolean equals(Object value) {
+            return NONE.equals(value);
+        }
+
+        @Override
+        public int hashCode() {
+            return NONE.hashCode();
+        }
+    }
+
+    public Covers {
+        views = Collections.unmodifiableMap(new TreeMap<>(views));
+    }
+
+    static Covers read(JsonNode json) {
+        Map<String, Cover> views = new TreeMap<>();
+        json.path("views").forEachEntry((name, cover) -> {
+            Map<Copies, String> copies = new TreeMap<>();
+            cover.path("copies").forEachEntry((kind, table) -> copies.put(Copies.valueOf(kind), table.asText()));
+            views.put(
+                    name,
+                    new Cover(
+                            cover.path("history").asText(),
+                            copies,
+                            cover.path("lack").asText()));
+        });
+        return new Covers(json.path("classes").asText(), views);
+    }
+
+    /** The views that are not answered from this version. */
+    Set<String> waiting() {
+        return views.keySet().stream()
+                .filter(view -> !views.get(view).lack.isEmpty())
+                .collect(Collectors.toSet());
+    }
+
+    Stream<TableId> tables() {
+        return Stream.concat(Stream.of(classes), views.values().stream().flatMap(own -> own.copies.values().stream()))
+                .filter(table -> !table.isEmpty())
+                .map(TableId::new);
+    }
+}

@@ -1,0 +1,82 @@
+package org.larkspur.site.store;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.gate.OutcomeRules;
+import org.larkspur.gate.Rules;
+
+/**
+ * How many rows of each group must have changed before a view moves to a new version. Each job is held to the same numbers, so with fewer
+ * the view would lose answers that it gives now.
+ *
+ * @param leastPart the fewest changed rows of a part
+ * @param keepsAnswers if not, the view has no other version to answer from, and only what protects a declared outcome is needed
+ */
+record Needs(BookGroups groups, int threshold, int leastPart, int bins, boolean keepsAnswers) {
+    /** The group that lacks the largest share of its need, for the owner. */
+    Optional<String> unmetIn(int view, Turnover turnover, boolean countsDepartures) {
+        long[][][] changed = groups.newCounts();
+        Stream.of(turnover.arrived(), turnover.matured(), countsDepartures ? turnover.left() : List.<RowSample.Row>of())
+                .flatMap(List::stream)
+                .forEach(row -> RowSample.count(row, changed));
+        boolean isAppend = turnover.kind() == Turnover.Kind.APPEND;
+        Optional<String> worst = Optional.empty();
+        double leastShare = 1;
+        for (int part = 0; part < changed[view].length; part++) {
+            long[] totals = turnover.totals()[view][part];
+            for (int kind = 0; kind < totals.length; kind++) {
+                long has = changed[view][part][kind];
+                // After an append, a group without new rows is what it was.
+                long needs = (isAppend ? has : totals[kind]) == 0 ? 0 : of(view, kind, totals, has);
+                if ((double) has < leastShare * (double) needs) {
+                    leastShare = (double) has / (double) needs;
+                    worst = Optional.of(String.format(
+                            Locale.ROOT,
+                            "%,d of %,d %s rows%s",
+                            has,
+                            needs,
+                            isAppend ? "new" : kind == BookGroups.ANY ? "new or departed" : "new, departed or matured",
+                            groups.describe(view, part, kind)));
+                }
+            }
+        }
+        return worst;
+    }
+
+    private long of(int view, int kind, long[] totals, long changed) {
+        if (kind == BookGroups.ANY) {
+            return leastPart;
+        }
+        boolean wasAnswered = totals[kind] - changed >= threshold;
+        if (!groups.flags().get((kind - 1) / BookGroups.STATES).isOutcome()) {
+            return keepsAnswers && wasAnswered && holdsBack(view, totals[kind], totals) ? threshold : 0;
+        } else if ((kind - 1) % BookGroups.STATES == BookGroups.UNKNOWN) {
+            return wasAnswered ? threshold : 0;
+        }
+        OutcomeRules rules = new OutcomeRules(new Rules(threshold), bins);
+        return keepsAnswers ? rules.neededForBinsOf(totals[kind] - changed, widthsBeside(kind)) : threshold;
+    }
+
+    /** Beside a declared outcome, a rarer flag would keep the outcome's figures stale for its own sake, perhaps for years. */
+    private boolean holdsBack(int view, long rows, long[] totals) {
+        return groups.outcomes().isEmpty()
+                || (view == 0
+                        && groups.outcomes().stream()
+                                .anyMatch(flag -> rows
+                                        >= Math.min(
+                                                totals[BookGroups.kindOf(flag, BookGroups.ONE)],
+                                                totals[BookGroups.kindOf(flag, BookGroups.OTHER)])));
+    }
+
+    private int[] widthsBeside(int kind) {
+        int outcome = groups.flags().get((kind - 1) / BookGroups.STATES).field();
+        BookTable book = groups.book();
+        return IntStream.range(0, book.fields().size())
+                .filter(field -> field != outcome)
+                .map(field -> OutcomeRules.widthOf(groups.columnOf(field), book.statistics(field), book.rows()))
+                .toArray();
+    }
+}

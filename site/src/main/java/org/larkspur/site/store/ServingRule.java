@@ -1,0 +1,211 @@
+package org.larkspur.site.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.gate.PartRules;
+import org.larkspur.site.store.Covers.Copies;
+import org.larkspur.site.store.Publication.Part;
+
+/**
+ * Decides whether a new version serves or waits, and records how it differs from the last. Under approvals each {@link BookTable} that has
+ * changed needs cover. A site that admits any script serves at once, since such a script could read the rows that have changed.
+ *
+ * @param known the parts of earlier versions. A table that is published again gives the answers that it gave before
+ */
+record ServingRule(
+        StoreSettings settings,
+        TableDirectory directory,
+        TableRestorer restorer,
+        SideTables side,
+        Versions versions,
+        List<Part> known) {
+    /** What happens to a version that lacks cover. */
+    enum Otherwise {
+        WAITS,
+        /** It replaces the earlier ones all the same, and the books that lack cover answer nothing. */
+        CLOSES,
+        /** The site has served it before, and has lost the record. */
+        SERVES
+    }
+
+    /** @param lack if there is one, the version must wait, and nothing is recorded of it */
+    record Ruling(Publication publication, Optional<String> lack) {}
+
+    Publication last() {
+        return versions.publications().getLast();
+    }
+
+    /** A partner's ranges follow its lenders' versions, so none of its own can wait, and only rows that arrive count. */
+    boolean isPartner(Publication next) {
+        return next.parts().stream()
+                .anyMatch(part ->
+                        part.people().link().isPresent() || settings.isLinked().test(part.dataset()));
+    }
+
+    Ruling judge(Publication next, Otherwise otherwise) throws IOException {
+        boolean erases = otherwise == Otherwise.CLOSES;
+        Map<DatasetName, Part> recorded = new HashMap<>();
+        next.parts().forEach(part -> recorded.put(part.dataset(), part.with(RowHistory.FIRST)));
+        Map<BookChange, Optional<String>> changes = new LinkedHashMap<>();
+        for (List<Part> parts : booksOf(next)) {
+            List<DatasetName> datasets = parts.stream().map(Part::dataset).toList();
+            BookTable after = BookTable.of(datasets, next, directory).orElseThrow();
+            BookTable before = BookTable.of(datasets, last(), directory).orElseThrow();
+            Optional<String> narrow = tooFewForColumns(parts.getFirst(), next);
+            boolean isSame = parts.stream()
+                    .allMatch(part -> part.table().equals(servedAs(part).table()));
+            if (!settings.needsApprovals().getAsBoolean()) {
+                for (Part part : parts) {
+                    recorded.put(part.dataset(), part.with(historyAtOnce(part, after.beginsWith(before), erases)));
+                }
+            } else if (!erases && (isSame ? narrow.isEmpty() : wereServedTogether(parts))) {
+                parts.forEach(part -> recorded.put(part.dataset(), asBefore(part)));
+            } else {
+                boolean keepsClasses = !isPartner(next) && !before.hasDuplicateKey() && !after.hasDuplicateKey();
+                BookChange change = new BookChange(
+                        this,
+                        after,
+                        thresholdOf(parts.getFirst(), next),
+                        leastPart(parts.getFirst(), next),
+                        erases,
+                        keepsClasses);
+                Optional<String> lack = change.keepsItsRows() ? narrow : change.lack();
+                if (lack.isPresent() && otherwise == Otherwise.WAITS) {
+                    return new Ruling(next, lack.map(why -> "%s has %s".formatted(namesOf(datasets), why)));
+                }
+                changes.put(change, lack.filter(_ -> erases));
+            }
+        }
+        for (BookChange change : changes.keySet()) {
+            change.recordedIn(next, changes.get(change)).forEach(part -> recorded.put(part.dataset(), part));
+        }
+        return new Ruling(
+                new Publication(
+                        next.version(),
+                        next.parts().stream()
+                                .map(part -> recorded.get(part.dataset()))
+                                .toList()),
+                Optional.empty());
+    }
+
+    private static String namesOf(List<DatasetName> datasets) {
+        return datasets.stream().map(dataset -> "'" + dataset + "'").collect(Collectors.joining(" with "));
+    }
+
+    /** Those that the last version has too. Their datasets have the same keys in it, and in the next. */
+    private List<List<Part>> booksOf(Publication next) {
+        Map<Object, List<Part>> books = new LinkedHashMap<>();
+        for (Part part : next.parts()) {
+            if (!versions.publications().isEmpty()
+                    && last().part(part.dataset()).isPresent()
+                    && !part.people().isList()) {
+                SegmentedTable after = directory.table(part.table());
+                SegmentedTable before = directory.table(servedAs(part).table());
+                boolean isAlone =
+                        part.people().link().isPresent() || before.hasDuplicateKey() || after.hasDuplicateKey();
+                books.computeIfAbsent(
+                                isAlone ? part.dataset() : List.of(before.keys(), after.keys()), _ -> new ArrayList<>())
+                        .add(part);
+            }
+        }
+        return List.copyOf(books.values());
+    }
+
+    private Part servedAs(Part part) {
+        return last().part(part.dataset()).orElseThrow();
+    }
+
+    /** The latest record of the same table. */
+    private Optional<Part> knownAs(Part part) {
+        return Stream.concat(Stream.of(servedAs(part)), known.stream())
+                .filter(old ->
+                        old.dataset().equals(part.dataset()) && old.table().equals(part.table()))
+                .findFirst();
+    }
+
+    /** Tables of different versions make a book that was never served. */
+    private boolean wereServedTogether(List<Part> parts) {
+        if (parts.stream()
+                .anyMatch(part -> knownAs(part).filter(old -> !old.isClosed()).isEmpty())) {
+            return false;
+        }
+        return parts.size() == 1
+                || parts.stream()
+                        .noneMatch(part -> part.table().equals(servedAs(part).table()))
+                || versions.publications().stream()
+                        .anyMatch(version -> parts.stream()
+                                .allMatch(part -> version.part(part.dataset())
+                                        .filter(old -> old.table().equals(part.table()))
+                                        .isPresent()));
+    }
+
+    /** The classes are the latest, since nothing that was served meanwhile can be taken back. */
+    private Part asBefore(Part part) {
+        Part old = knownAs(part).orElseThrow();
+        return part.with(
+                old.history(),
+                new Covers(servedAs(part).covers().classes(), old.covers().views()));
+    }
+
+    private RowHistory historyAtOnce(Part part, boolean isAppend, boolean erases) throws IOException {
+        Optional<Part> same = knownAs(part);
+        if (same.isPresent() && !erases) {
+            return RowHistory.parse(same.get().history());
+        }
+        long before = directory.table(servedAs(part).table()).rows();
+        return isAppend
+                ? historyOf(servedAs(part), Changes.WHOLE, last())
+                        .withBatchesFrom(directory.table(part.table()).rows() > before ? List.of(before) : List.of())
+                : RowHistory.FIRST;
+    }
+
+    RowHistory historyOf(Part part, String view, Publication version) throws IOException {
+        String text = part.coverOf(view).history();
+        return text.isEmpty()
+                ? new UnrecordedBatches(settings, directory, restorer).historyOf(part, version)
+                : RowHistory.parse(text);
+    }
+
+    /** Further columns, in any dataset with the same keys, raise the number of rows that an earlier change needs. */
+    private Optional<String> tooFewForColumns(Part part, Publication next) {
+        Part old = servedAs(part);
+        long left = old.coverOf(Changes.WHOLE)
+                .table(Copies.LEFT)
+                .flatMap(table -> SideTables.find(table, directory))
+                .map(SegmentedTable::rows)
+                .orElse(0L);
+        int needed = leastPart(part, next);
+        return RowHistory.parse(old.history())
+                .latestChanges(directory.table(old.table()).rows(), left)
+                .stream()
+                .filter(rows -> rows < needed && rows >= leastPart(old, last()))
+                .mapToObj(rows -> "%d of the %d new rows that its further columns need".formatted(rows, needed))
+                .findAny();
+    }
+
+    private int leastPart(Part part, Publication version) {
+        return new PartRules(thresholdOf(part, version))
+                .leastPart(version.beside(part, directory).stream()
+                        .mapToInt(
+                                other -> directory.table(other.table()).schema().size())
+                        .sum());
+    }
+
+    /** As a job's, it grows with the rows of one person. A range's people are counted by the {@link LinkRule}. */
+    private int thresholdOf(Part part, Publication version) {
+        int most = version.beside(part, directory).stream()
+                .filter(other -> other.people().link().isEmpty())
+                .mapToInt(other -> other.people().rowsPerPerson())
+                .max()
+                .orElse(1);
+        return settings.threshold().getAsInt() * Integer.highestOneBit(2 * most - 1);
+    }
+}

@@ -1,0 +1,210 @@
+package org.larkspur.site.store;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.site.store.RowSample.Row;
+
+/**
+ * Compares two versions of a book, in the columns that both have. It finds the rows that have arrived, those that have left, and those
+ * that have <i>matured</i>: one of their flags has changed. A row with any other change is in none of these, since it hides nothing in
+ * the columns that stayed. Nor is a row that has only been given another key.
+ */
+final class Turnover {
+    enum Kind {
+        NONE,
+        /** Rows were added at the end, and no other has changed. */
+        APPEND,
+        REWRITE,
+        /** The versions have no row in common. */
+        ALL_NEW
+    }
+
+    private interface Visitor {
+        /** @param differing how many of their cells. Either row may be null */
+        void visit(BookTable.Rows old, BookTable.Rows fresh, int differing);
+    }
+
+    private final BookTable before;
+    private final BookTable after;
+    private final BookGroups groups;
+    private final int[] common;
+    private final double[] cells;
+    private final boolean hasOnlyFlags;
+    private final boolean isPrefix;
+    private final RowSample arrived;
+    private final RowSample left;
+    private final RowSample matured;
+    private final long[][][] totals;
+    private boolean keepsOldRows;
+    private boolean hasCopies;
+
+    /**
+     * @param earlier the history of the earlier version
+     * @param wasServed if not, the rows that were new in it are new still
+     */
+    Turnover(BookTable before, RowHistory earlier, boolean wasServed, BookGroups groups, int threshold) throws IOException {
+        this.before = before;
+        this.after = groups.book();
+        this.groups = groups;
+        this.common = IntStream.range(0, after.fields().size())
+                .filter(field -> before.placeOf(after.fields().get(field)) >= 0)
+                .toArray();
+        this.cells = new double[common.length];
+        this.hasOnlyFlags =
+                IntStream.of(common).allMatch(field -> groups.flags().stream().anyMatch(flag -> flag.field() == field));
+        this.isPrefix = wasServed && after.beginsWith(before);
+        this.arrived = new RowSample(groups, threshold);
+        this.left = new RowSample(groups, threshold);
+        this.matured = new RowSample(groups, threshold);
+        this.totals = groups.newCounts();
+        this.keepsOldRows = wasServed;
+        walk((old, fresh, differing) -> note(old, fresh, differing, earlier, wasServed));
+        if (!keepsOldRows && canTellRowsApart()) {
+            cancelCopies();
+        }
+    }
+
+    Kind kind() {
+        if (common.length == 0 || (!keepsOldRows && !hasCopies && arrived.seen() == after.rows())) {
+            return Kind.ALL_NEW;
+        }
+        return !keepsOldRows ? Kind.REWRITE : after.rows() > before.rows() ? Kind.APPEND : Kind.NONE;
+    }
+
+    /** By their places in the later version. */
+    List<Row> arrived() {
+        return arrived.rows();
+    }
+
+    /** By their places in the earlier version. */
+    List<Row> left() {
+        return left.rows();
+    }
+
+    /** By their places in the later version. */
+    List<Row> matured() {
+        return matured.rows();
+    }
+
+    /** The later version's rows in each view, part and kind. */
+    long[][][] totals() {
+        return totals;
+    }
+
+    private void walk(Visitor visitor) throws IOException {
+        BitSet read = isPrefix ? groups.fields() : after.allFields();
+        try (BookTable.Rows fresh = after.rowsAs(after, read);
+                BookTable.Rows old = before.rowsAs(after, read)) {
+            for (; isPrefix && fresh.hasRow(); fresh.skip(1)) {
+                visitor.visit(fresh.position() < before.rows() ? fresh : null, fresh, 0);
+            }
+            while (!isPrefix && (old.hasRow() || fresh.hasRow())) {
+                int order = old.compareTo(fresh);
+                keepsOldRows &= order == 0 || !old.hasRow();
+                visitor.visit(order > 0 ? null : old, order < 0 ? null : fresh, order == 0 ? differing(old, fresh) : 0);
+                old.skip(order > 0 ? 0 : 1);
+                fresh.skip(order < 0 ? 0 : 1);
+            }
+        }
+    }
+
+    private int differing(BookTable.Rows old, BookTable.Rows fresh) {
+        if (after.isRange() && before.isRange() && old.person() != fresh.person()) {
+            return common.length;
+        }
+        int differing = 0;
+        for (int field : common) {
+            differing += Double.compare(old.cell(field), fresh.cell(field)) == 0 ? 0 : 1;
+        }
+        return differing;
+    }
+
+    private void note(BookTable.Rows old, BookTable.Rows fresh, int differing, RowHistory earlier, boolean wasServed) {
+        keepsOldRows &= differing == 0;
+        if (fresh == null) {
+            // The version before their arrival lacks them too, so the newest rows hide nothing by leaving.
+            if (!earlier.isAmongNewest(old.position()) && old.fits()) {
+                left.add(rowOf(old, null));
+            }
+            return;
+        }
+        for (int view = 0; view < totals.length; view++) {
+            long[] counts = totals[view][groups.partOf(view, fresh)];
+            counts[BookGroups.ANY]++;
+            for (int flag = 0; flag < groups.flags().size(); flag++) {
+                counts[BookGroups.kindOf(flag, groups.flags().get(flag).stateIn(fresh))]++;
+            }
+        }
+        if (old == null
+                || (differing == common.length && !hasOnlyFlags)
+                || (!wasServed && earlier.hidesChanges(old.position()))) {
+            arrived.add(rowOf(fresh, null));
+        } else if (differing > 0 && groups.flags().stream().anyMatch(flag -> hasChanged(flag, old, fresh))) {
+            matured.add(rowOf(fresh, old));
+        }
+    }
+
+    private boolean hasChanged(BookGroups.Flag flag, BookTable.Rows old, BookTable.Rows fresh) {
+        return flag.stateIn(old) != flag.stateIn(fresh) && Arrays.binarySearch(common, flag.field()) >= 0;
+    }
+
+    /** @param old the same row in the earlier version, if it has matured */
+    private Row rowOf(BookTable.Rows row, BookTable.Rows old) {
+        int[] parts = IntStream.range(0, totals.length)
+                .map(view -> groups.partOf(view, row))
+                .toArray();
+        BitSet kinds = new BitSet();
+        kinds.set(BookGroups.ANY, old == null);
+        byte[] flagsBefore = new byte[old == null ? 0 : groups.flags().size()];
+        for (int at = 0; at < groups.flags().size(); at++) {
+            BookGroups.Flag flag = groups.flags().get(at);
+            boolean enters = old == null || hasChanged(flag, old, row);
+            kinds.set(BookGroups.kindOf(at, flag.stateIn(row)), enters);
+            if (old != null) {
+                flagsBefore[at] = (byte) flag.stateIn(enters ? old : row);
+            }
+        }
+        return new Row(row.position(), isPrefix ? 0 : hashOf(row), parts, kinds, flagsBefore);
+    }
+
+    private long hashOf(BookTable.Rows row) {
+        if (after.isRange() && before.isRange()) {
+            return row.person();
+        }
+        Arrays.setAll(cells, at -> row.cell(common[at]));
+        return Fingerprints.hash(cells, 0, cells.length);
+    }
+
+    /** Among a few codes, rows are alike by chance. But rows without keys have nothing else to be known by. */
+    private boolean canTellRowsApart() {
+        List<Row> all = Stream.of(arrived, left, matured)
+                .flatMap(sample -> sample.rows().stream())
+                .toList();
+        // A row that has moved is among them twice.
+        return !after.hasKeys() || 4 * all.stream().map(Row::hash).distinct().count() >= all.size();
+    }
+
+    private void cancelCopies() throws IOException {
+        Map<Long, Long> gone = new HashMap<>();
+        Map<Long, Long> come = new HashMap<>();
+        Stream.concat(arrived().stream(), matured().stream()).forEach(row -> gone.put(row.hash(), 0L));
+        left().forEach(row -> come.put(row.hash(), 0L));
+        walk((old, fresh, differing) -> {
+            if (old != null && (fresh == null || differing > 0)) {
+                hasCopies |= gone.computeIfPresent(hashOf(old), (_, rows) -> rows + 1) != null;
+            }
+            if (fresh != null && (old == null || differing > 0)) {
+                come.computeIfPresent(hashOf(fresh), (_, rows) -> rows + 1);
+            }
+        });
+        arrived.cancel(gone);
+        matured.cancel(gone);
+        left.cancel(come);
+    }
+}
