@@ -58,7 +58,7 @@ class CertifiedGroupsTest {
         add(6000, 0.3);
         open("");
         add(3000, 0.3);
-        site.publish(book);
+        site.serveAtOnce(book);
         RowExpr isLong = site.test("short", BinaryOp.LESS, 1);
 
         for (int column : List.of(SCORE, 2)) {
@@ -101,7 +101,7 @@ class CertifiedGroupsTest {
         ColumnGroups first = groupsOf(site.column("score"), RowExpr.ONE, Use.FACTS);
         add(8000, 0.3);
         book.tailMap(4000L).values().forEach(row -> row[SCORE] += 400);
-        site.publish(book);
+        site.serveAtOnce(book);
 
         assertThat(first.gaps()).isEqualTo(ColumnGroups.Gaps.FEW);
         assertThat(first.fill()).isEqualTo(700);
@@ -185,7 +185,7 @@ class CertifiedGroupsTest {
         add(4000, 0.04);
         open("\"bad\"");
         add(500, 0.04);
-        site.publish(book);
+        site.serveAtOnce(book);
 
         assertThat(((Cells) site.sum(site.column("bad")).answer()).values().values())
                 .containsExactly(
@@ -216,7 +216,7 @@ class CertifiedGroupsTest {
         assertThat(file).hasBinaryContent(whole);
 
         add(500, 0.3);
-        site.publish(book);
+        site.serveAtOnce(book);
         assertThat(certifiedFiles()).isEmpty();
     }
 

@@ -78,7 +78,7 @@ class DeclaredOutcomesTest {
         open("\"bad\"");
         List<GroupPiece> before = bins();
         add(480, row -> every(rowsToAnEvent, row), _ -> 0);
-        site.publish(book);
+        site.serveAtOnce(book);
 
         assertThat(before).hasSize(8);
         assertThat(bins()).hasSize(bins);
@@ -97,10 +97,13 @@ class DeclaredOutcomesTest {
             book.get(1L)[NUMBERS + 1] = 1;
         }
         add(3000, _ -> 0, _ -> 0);
-        site.publish(book);
+        Cleared total = (Cleared) site.sum(isEvent());
 
-        assertThat(before).hasSize(8);
-        assertThat(bins()).hasSize(1);
+        assertThat(site.publish(book)).contains("still serving", " 1 of 105 new, departed or matured rows where bad is 1");
+        assertThat(bins()).isEqualTo(before).hasSize(8);
+        assertThat(site.sum(isEvent()).answer()).usingRecursiveComparison().isEqualTo(total.answer());
+
+        assertThat(site.erase(book)).contains("whole book: closed by an erasure");
         assertThat(List.of(site.sum(eventsIn(before)), site.sum(isEvent())))
                 .hasOnlyElementsOfType(Verdict.Refused.class);
     }
@@ -139,7 +142,7 @@ class DeclaredOutcomesTest {
         List<GroupPiece> before = bins();
         book.get(1L)[NUMBERS + 2] = 1;
         add(3000, row -> every(25, row), row -> every(25, row));
-        site.publish(book);
+        site.serveAtOnce(book);
 
         assertThat(before).hasSize(8);
         assertThat(bins()).hasSize(1);

@@ -2,6 +2,10 @@ package org.larkspur.site.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.larkspur.algebra.rows.Cohort;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.algebra.id.DataVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,9 +31,10 @@ class DifferencesTest {
     private static final List<String> COLUMNS = List.of("income", "debt", "months", "year");
     private static final int VERSIONS = 6;
 
-    private record Condition(RowExpr recipe, Predicate<double[]> takes) {}
+    private record Condition(String column, RowExpr recipe, Predicate<double[]> takes) {}
 
     private final SortedMap<Long, double[]> book = new TreeMap<>();
+    private final Map<DataVersion, SortedMap<Long, double[]>> served = new HashMap<>();
     private Random random;
 
     @ParameterizedTest
@@ -50,17 +55,18 @@ class DifferencesTest {
                     List.of(test(site, "months", BinaryOp.LESS, 36)),
                     List.of(test(site, "year", BinaryOp.LESS, 2021)),
                     List.of(test(site, "months", BinaryOp.LESS, 36), test(site, "year", BinaryOp.LESS, 2021)));
+            DataVersion first = site.versionFor().version();
             for (int version = 0; version < VERSIONS; version++) {
+                served.putIfAbsent(site.versionFor().version(), new TreeMap<>(book));
                 for (Condition bin : bins) {
                     for (List<Condition> cohort : cohorts) {
+                        Snapshot rows = site.versionFor(cohort.stream().map(Condition::column).toArray(String[]::new));
                         RowExpr term = bin.recipe.zip(BinaryOp.MULTIPLY, site.column("income"));
-                        if (site.sum(
-                                        term,
-                                        cohort.stream().map(Condition::recipe).toArray(RowExpr[]::new))
+                        if (site.ask(rows, new Fragment.Sums(new Cohort(GuardedSite.LOANS, cohort.stream().map(Condition::recipe).toList()), term))
                                 instanceof Cleared) {
                             released.computeIfAbsent(term, _ -> new ArrayList<>())
-                                    .add(incomesIn(bin, cohort));
-                            later += Integer.signum(version);
+                                    .add(incomesIn(served.get(rows.version()), bin, cohort));
+                            later += rows.version().equals(first) ? 0 : 1;
                         }
                     }
                 }
@@ -84,13 +90,9 @@ class DifferencesTest {
                     (_, row) -> random.nextInt(80) == 0 ? new double[] {row[0] + 100, row[1], row[2], row[3]} : row);
         }
         addRows(next, List.of(0, 100, 400, 2000).get(random.nextInt(4)), agreement, kind == 2);
-        try {
-            site.publish(next);
-            book.clear();
-            book.putAll(next);
-        } catch (ImportException heldBack) {
-            assertThat(heldBack).hasMessageContaining("TOO_FEW_ROWS");
-        }
+        site.publish(next);
+        book.clear();
+        book.putAll(next);
     }
 
     private void addRows(SortedMap<Long, double[]> rows, int count, double agreement, boolean amongOldKeys) {
@@ -106,7 +108,7 @@ class DifferencesTest {
         }
     }
 
-    private Map<Long, Double> incomesIn(Condition bin, List<Condition> cohort) {
+    private static Map<Long, Double> incomesIn(SortedMap<Long, double[]> book, Condition bin, List<Condition> cohort) {
         return book.keySet().stream()
                 .filter(key ->
                         bin.takes.test(book.get(key)) && cohort.stream().allMatch(own -> own.takes.test(book.get(key))))
@@ -121,7 +123,7 @@ class DifferencesTest {
     }
 
     private static Condition test(GuardedSite site, String column, BinaryOp comparison, double value) {
-        return new Condition(
+        return new Condition(column,
                 site.test(column, comparison, value),
                 row -> comparison.apply(row[COLUMNS.indexOf(column)], value) != 0);
     }

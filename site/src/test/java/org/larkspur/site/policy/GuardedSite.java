@@ -1,5 +1,12 @@
 package org.larkspur.site.policy;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.Stream;
+import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.PublishRequest;
+import org.larkspur.site.store.Pin;
+import org.larkspur.site.store.Declarations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +52,7 @@ final class GuardedSite implements AutoCloseable {
     private final SiteStore store;
     private final Evaluator evaluator;
     private PartRule rule;
+    private boolean isLenient;
     private final JobScript script = JobScript.knownBy(Optional.empty());
 
     /** @param segments the policy's, for the one dataset */
@@ -78,13 +86,13 @@ final class GuardedSite implements AutoCloseable {
                                 root.resolve("marks"),
                                 secret,
                                 secret,
-                                () -> threshold,
+                                () -> isLenient ? 1 : threshold,
                                 Duration.ZERO,
                                 List.of(),
                                 () -> true,
                                 "",
                                 true)
-                        .declaring(policy::current),
+                        .declaring(() -> isLenient ? Declarations.NONE : policy.current()),
                 export(rows));
         this.evaluator = new Evaluator(2, 1 << 26, root.resolve("spill"));
         forgetAllButTheDisk();
@@ -106,8 +114,29 @@ final class GuardedSite implements AutoCloseable {
         return column(name).zip(comparison, RowExpr.constant(value));
     }
 
-    void publish(SortedMap<Long, double[]> rows) throws IOException {
-        store.publishAndReport(export(rows), DroppedRows.ALLOW);
+    /** @return what the owner is told */
+    String publish(SortedMap<Long, double[]> rows) throws IOException {
+        return store.publishAndReport(export(rows), DroppedRows.ALLOW).summary();
+    }
+
+    /** As if the owner had raised the threshold and declared the columns only afterwards, so that each job's own rule is all that is left. */
+    void serveAtOnce(SortedMap<Long, double[]> rows) throws IOException {
+        isLenient = true;
+        assertThat(publish(rows)).contains("whole book: serving");
+        isLenient = false;
+    }
+
+    String erase(SortedMap<Long, double[]> rows) throws IOException {
+        return store.publish(PublishRequest.of(export(rows), PublishRequest.Mode.ERASE))
+                .summary();
+    }
+
+    /** The one that a job with a cohort on these columns would pin. */
+    Snapshot versionFor(String... declared) {
+        Set<String> views = Stream.of(declared).map(name -> LOANS + "." + name).collect(Collectors.toSet());
+        try (Pin pin = store.pinAnswering(_ -> views, Set.of(LOANS))) {
+            return pin.snapshot();
+        }
     }
 
     Verdict sum(RowExpr terms, RowExpr... filters) {
@@ -115,12 +144,16 @@ final class GuardedSite implements AutoCloseable {
     }
 
     Verdict ask(Fragment fragment, Lineage... retained) {
+        return ask(store.current(), fragment, retained);
+    }
+
+    Verdict ask(Snapshot version, Fragment fragment, Lineage... retained) {
         Work work = new Work(List.of(fragment), Set.of(retained));
         AttemptId attempt = new AttemptId(new JobId("job"), 1);
         AnalystId ann = new AnalystId("ann");
         int threshold = policy.current().threshold();
         PartRule.Step step = new PartRule.Step(
-                attempt, ann, script, policy.approvals(), store.current(), threshold, work, 0, isOfExchange);
+                attempt, ann, script, policy.approvals(), version, threshold, work, 0, isOfExchange);
         return rule.answer(step, admitted -> {
                     scanned.addAll(admitted.fragments());
                     return evaluator.evaluate(attempt, ann, step.snapshot(), threshold, admitted);

@@ -117,7 +117,7 @@ class PartRuleTest {
         assertCleared(site.sum(score));
         assertStays(site.sum(score, isLong()));
         add(3000, 3300);
-        site.publish(book);
+        site.serveAtOnce(book);
         assertStays(site.sum(score));
     }
 
@@ -148,7 +148,7 @@ class PartRuleTest {
         add(0, 3000);
         open(50, "");
         add(3000, 3300);
-        site.publish(book);
+        site.serveAtOnce(book);
         RowExpr loans = RowExpr.source(LOANS, 4);
 
         Verdict table = site.ask(new Fragment.Moments(Cohort.allOf(LOANS), loans, loans, RowExpr.ONE));
@@ -258,12 +258,11 @@ class PartRuleTest {
         open(50, "");
         book.remove(95L);
         add(3000, 3049);
-        assertThatThrownBy(() -> site.publish(book))
-                .hasMessageContaining("drops, changes or moves rows but has only 49 new rows");
+        assertThat(site.publish(book)).contains("still serving");
 
         add(3049, 3200);
         book.tailMap(3000L).values().forEach(row -> row[DEBT] /= 2);
-        site.publish(book);
+        site.serveAtOnce(book);
         assertCleared(site.sum(incomeWithDebtUnder(25)));
         assertRefused(site.sum(incomeWithDebtUnder(60)), Refusal.FEW_NEW_ROWS);
 
@@ -278,7 +277,7 @@ class PartRuleTest {
         LongStream.range(0, 200).forEach(key -> book.put(5000 + key, book.remove(key)));
         book.remove(300L);
 
-        assertThatThrownBy(() -> site.publish(book)).hasMessageContaining("has only 0 new rows");
+        assertThat(site.publish(book)).contains("still serving", " 1 of 50 new or departed rows");
     }
 
     @Test
@@ -295,7 +294,7 @@ class PartRuleTest {
 
         LongStream.range(1000, 1060)
                 .forEach(key -> book.put(key, random.doubles(80).toArray()));
-        assertThatThrownBy(() -> site.publish(book)).hasMessageContaining("at least 170 new rows");
+        assertThat(site.publish(book)).contains("still serving", "60 of 170 new rows");
     }
 
     @Test
@@ -395,7 +394,7 @@ class PartRuleTest {
         book.remove(95L);
         book.values().forEach(row -> IntStream.of(DEBT, SHORT, OTHER).forEach(column -> row[column]++));
 
-        assertThatThrownBy(() -> site.publish(book)).hasMessageContaining("has only 0 new rows");
+        assertThat(site.publish(book)).contains("still serving", " 1 of 50 new or departed rows");
     }
 
     @Test
@@ -405,7 +404,7 @@ class PartRuleTest {
         book.remove(95L);
         add(3000, 3600);
         book.tailMap(3000L).values().forEach(row -> row[OTHER] = 5000);
-        site.publish(book);
+        site.serveAtOnce(book);
 
         assertCleared(site.sum(site.column("income")));
         assertRefused(site.sum(site.column("other")), Refusal.FEW_NEW_ROWS);
@@ -476,7 +475,7 @@ class PartRuleTest {
         open(50, "\"short\": [1]");
         add(3000, 3100);
         book.tailMap(3000L).values().forEach(row -> row[SHORT] = 1);
-        site.publish(book);
+        site.serveAtOnce(book);
 
         assertCleared(site.sum(incomeWithDebtUnder(30), isLong()));
     }
@@ -502,7 +501,7 @@ class PartRuleTest {
         assertCleared(site.sum(incomeWithDebtUnder(10)));
         add(3000, 4000);
         book.tailMap(3000L).values().forEach(row -> row[SHORT] = 1);
-        site.publish(book);
+        site.serveAtOnce(book);
 
         assertStays(site.sum(incomeWithDebtUnder(10), isLong()));
     }
@@ -628,7 +627,7 @@ class PartRuleTest {
 
     private void append(long from, long to) throws IOException {
         add(from, to);
-        site.publish(book);
+        site.serveAtOnce(book);
     }
 
     private void open(int threshold, String segments) throws IOException {

@@ -3,6 +3,7 @@ package org.larkspur.site.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.LocalDate;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,7 +18,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.ingest.RowSource;
 
 /** Twenty columns need 50 new rows, and forty need 90. */
-class BatchRuleTest {
+class FurtherColumnsTest {
     private static final DatasetName BUREAU = new DatasetName("bureau");
 
     @TempDir
@@ -35,8 +36,9 @@ class BatchRuleTest {
 
             for (Map<DatasetName, RowSource> wider : List.of(
                     Map.of(BUREAU, table("b", 20, dropped, 380)), Map.of(Disks.LOANS, table("x", 40, dropped, 380)))) {
-                assertThatThrownBy(() -> store.publish(wider))
-                        .hasMessageContainingAll("TOO_FEW_ROWS", "'loans' last had only 80 new rows", "at least 90");
+                assertThat(store.publish(wider)).isEqualTo(before.version());
+                assertThat(store.publish(PublishRequest.dating(LocalDate.EPOCH)).summary())
+                        .contains("'loans' has %d of the".formatted(80 + dropped), "new rows that its further columns need");
             }
             assertThat(store.current()).isSameAs(before);
 
