@@ -7,7 +7,7 @@ import pandas as pd
 
 from . import loan_book
 
-MONTH_ENDS = [day.date() for day in pd.date_range("2024-12-31", periods=13, freq="ME")]
+MONTH_ENDS = [day.date() for day in pd.date_range("2024-12-31", periods=13, freq=pd.offsets.MonthEnd())]
 POLICY = loan_book.POLICY | {"segments": {"loans": {"issued": ["2023-01-01"], "term": []}}}
 
 

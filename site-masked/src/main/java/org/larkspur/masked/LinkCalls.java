@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,6 +24,7 @@ import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.policy.LenderCount;
 import org.larkspur.site.policy.Sharing;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.store.LenderVersions;
 import org.larkspur.site.store.Linking;
 import org.larkspur.site.store.OrphanedFiles;
 import org.larkspur.site.store.Pin;
@@ -32,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A lender's side of linking with one partner. While its policy shares its borrowers with that partner, it calls, and gives them for each
- * dataset that the partner lacks at this version. It then stays on the line, and calls again as soon as either side has changed.
+ * dataset that the partner lacks at a version that it serves. It then stays on the line, and calls again as soon as either side has changed.
  */
 final class LinkCalls implements AutoCloseable {
     static final int BORROWER_BYTES = 2 * Long.BYTES;
@@ -49,7 +51,7 @@ final class LinkCalls implements AutoCloseable {
     private volatile boolean closed;
 
     /** What a call rests on. It ends when either changes. */
-    private record Terms(DataVersion version, SitePolicy policy) {}
+    private record Terms(LenderVersions versions, SitePolicy policy) {}
 
     LinkCalls(ExchangeContext here, SiteId partner) {
         this.here = here;
@@ -66,7 +68,7 @@ final class LinkCalls implements AutoCloseable {
     }
 
     private Terms terms() {
-        return new Terms(site.store().current().version(), site.policy().current());
+        return new Terms(site.store().toLend(), site.policy().current());
     }
 
     private boolean holds(Terms terms) {
@@ -114,19 +116,33 @@ final class LinkCalls implements AutoCloseable {
 
     private void call(Terms terms) throws IOException {
         Sharing sharing = terms.policy.sharingWith(partner).orElseThrow();
+        List<String> served =
+                terms.versions.served().stream().map(DataVersion::name).toList();
         try (LinkSession session =
                 new LinkSession(here.connector().dial(partner, 0), site.log(), here.clock(), () -> holds(terms))) {
             session.tell(
                     Release.LINK_OPT_IN,
                     PeerWire.OptIn.newBuilder()
                             .setLink(LinkWire.Offer.newBuilder()
-                                    .setVersion(terms.version.name())
+                                    .setVersion(served.isEmpty() ? "" : served.getLast())
+                                    .addAllEarlier(served.subList(0, Math.max(0, served.size() - 1)))
+                                    .addAllErased(terms.versions.erased().stream()
+                                            .map(DataVersion::name)
+                                            .sorted()
+                                            .toList())
                                     .setIsPrivate(sharing == Sharing.PRIVATE)
                                     .setTerms(termsOfRanges(terms.policy)))
                             .build());
             LinkWire.Wants wants = session.hear(LinkWire.Wants.getDefaultInstance());
-            try (Pin pin = site.store().pin(terms.version).orElseThrow(() -> new IOException("the version is gone"))) {
-                for (LinkWire.Wants.Want want : wants.getWantsList()) {
+            for (LinkWire.Wants.Want want : wants.getWantsList()) {
+                String version =
+                        want.getEarlier().isEmpty() && !served.isEmpty() ? served.getLast() : want.getEarlier();
+                if (!served.contains(version)) {
+                    throw new IOException("it wants a version that was not offered");
+                }
+                try (Pin pin = site.store()
+                        .pin(new DataVersion(version))
+                        .orElseThrow(() -> new IOException("the version is gone"))) {
                     DatasetName dataset = new DatasetName(want.getDataset());
                     Table own = pin.snapshot().tables().get(new DatasetName(want.getFollows()));
                     if (own != null

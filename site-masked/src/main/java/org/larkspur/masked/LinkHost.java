@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.LinkTerms;
@@ -20,6 +22,7 @@ import org.larkspur.protocol.LinkWire;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.store.LenderVersions;
 import org.larkspur.site.store.Linking;
 import org.larkspur.site.store.OrphanedFiles;
 import org.larkspur.site.store.People;
@@ -84,12 +87,13 @@ final class LinkHost implements AutoCloseable {
                     if (line.equals(lender.latest) && !policy.follows().isEmpty()) {
                         linking.terms().adopt(line.peer(), offer.getTerms());
                     }
-                    DataVersion version = new DataVersion(offer.getVersion()).whole();
+                    LenderVersions versions = versionsIn(offer);
                     boolean isAsBefore = lender.judgedUnder.equals(Optional.of(policy));
                     linking.forget(failure -> failure.peer().equals(line.peer())
-                            && !(isAsBefore && failure.version().equals(version)));
+                            && !(isAsBefore && versions.served().contains(failure.version())));
                     lender.judgedUnder = Optional.of(policy);
-                    serve(session, policy, version, offer.getIsPrivate());
+                    linking.follow(line.peer(), versions);
+                    serve(session, policy, versions, offer.getIsPrivate());
                 } catch (IOException | RuntimeException e) {
                     LOG.info("Linking with {} broke off: {}", line.peer(), e.toString());
                 } catch (InterruptedException _) {
@@ -99,27 +103,39 @@ final class LinkHost implements AutoCloseable {
         });
     }
 
-    private void serve(LinkSession lender, SitePolicy policy, DataVersion version, boolean isPrivate)
+    private static LenderVersions versionsIn(LinkWire.Offer offer) {
+        return new LenderVersions(
+                Stream.concat(offer.getEarlierList().stream(), Stream.of(offer.getVersion()))
+                        .filter(name -> !name.isEmpty())
+                        .map(name -> new DataVersion(name).whole())
+                        .toList(),
+                offer.getErasedList().stream().map(DataVersion::new).collect(Collectors.toSet()));
+    }
+
+    private void serve(LinkSession lender, SitePolicy policy, LenderVersions versions, boolean isPrivate)
             throws IOException, InterruptedException {
-        LinkWire.Wants wants = wantsOf(lender.peer(), policy, version);
+        LinkWire.Wants wants = wantsOf(lender.peer(), policy, versions);
         lender.tell(Release.LINK_OPT_IN, wants);
         LinkWire.Choice choice = lender.hear(LinkWire.Choice.getDefaultInstance());
         if (choice.getDataset().isEmpty()) {
-            while (lender.isOpen() && wantsOf(lender.peer(), policy, version).equals(wants)) {
+            while (lender.isOpen() && wantsOf(lender.peer(), policy, versions).equals(wants)) {
                 Thread.sleep(LinkSession.ROUNDS);
             }
             return;
         }
-        if (wants.getWantsList().stream().noneMatch(want -> want.getDataset().equals(choice.getDataset()))
-                || choice.getRows() < 1
-                || choice.getRows() > MOST_ROWS) {
-            throw new IOException("it offered what was not asked for");
-        }
+        LinkWire.Wants.Want want = wants.getWantsList().stream()
+                .filter(own -> own.getDataset().equals(choice.getDataset())
+                        && choice.getRows() >= 1
+                        && choice.getRows() <= MOST_ROWS)
+                .findAny()
+                .orElseThrow(() -> new IOException("it offered what was not asked for"));
+        DataVersion version =
+                want.getEarlier().isEmpty() ? versions.served().getLast() : new DataVersion(want.getEarlier());
         DatasetName dataset = new DatasetName(choice.getDataset());
         Path files = linking.folder().lentBy(lender.peer(), dataset);
         boolean linked = true;
         try {
-            link(lender, dataset, policy, version, choice, isPrivate);
+            link(lender, dataset, policy, version, versions, choice, isPrivate);
             LOG.info("'{}' is linked with {} rows of {}", dataset, choice.getRows(), lender.peer());
         } catch (ImportException refused) {
             LOG.error("'{}' cannot be linked with {}: {}", dataset, lender.peer(), refused.getMessage());
@@ -131,17 +147,19 @@ final class LinkHost implements AutoCloseable {
                 "link ended", LinkWire.Outcome.newBuilder().setLinked(linked).build());
     }
 
-    private LinkWire.Wants wantsOf(SiteId lender, SitePolicy policy, DataVersion version) {
+    private LinkWire.Wants wantsOf(SiteId lender, SitePolicy policy, LenderVersions versions) {
         Snapshot current = site.store().current();
         LinkWire.Wants.Builder wants = LinkWire.Wants.newBuilder();
         new TreeMap<>(policy.follows()).forEach((dataset, followed) -> {
-            if (policy.admits(dataset)
-                    && current.tables().containsKey(dataset)
-                    && !current.tables().get(dataset).holding().follows(lender, followed, version)
-                    && !linking.failures().contains(new LinkTerms.Failure(lender, dataset, version))) {
-                wants.addWants(LinkWire.Wants.Want.newBuilder()
-                        .setDataset(dataset.name())
-                        .setFollows(followed.name()));
+            if (policy.admits(dataset) && current.tables().containsKey(dataset)) {
+                linking.lacking(dataset, lender, followed, versions).stream()
+                        .filter(version ->
+                                !linking.failures().contains(new LinkTerms.Failure(lender, dataset, version)))
+                        .findFirst()
+                        .ifPresent(version -> wants.addWants(LinkWire.Wants.Want.newBuilder()
+                                .setDataset(dataset.name())
+                                .setFollows(followed.name())
+                                .setEarlier(version.equals(versions.served().getLast()) ? "" : version.name())));
             }
         });
         return wants.build();
@@ -152,6 +170,7 @@ final class LinkHost implements AutoCloseable {
             DatasetName dataset,
             SitePolicy policy,
             DataVersion version,
+            LenderVersions versions,
             LinkWire.Choice choice,
             boolean isPrivate)
             throws IOException {
@@ -181,7 +200,7 @@ final class LinkHost implements AutoCloseable {
             }
         }
         lender.requireOpen();
-        linking.link(dataset, lent, list.rows());
+        linking.link(dataset, lent, list.rows(), versions);
     }
 
     private static void receive(LinkSession lender, RowFile.Writer list, long rows) throws IOException {

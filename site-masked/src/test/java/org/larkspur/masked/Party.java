@@ -44,6 +44,7 @@ import org.larkspur.site.scan.PassResult;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanConsumer;
+import org.larkspur.site.store.LenderVersions;
 import org.larkspur.site.store.People;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.Secret;
@@ -153,7 +154,8 @@ final class Party implements AutoCloseable {
                     .link(
                             DATA,
                             new People.Lent(lender.id, DATA, lender.version(), keys, ""),
-                            lender.store.linking().borrowersOf(lent, DATA));
+                            lender.store.linking().borrowersOf(lent, DATA),
+                            LenderVersions.only(lender.version()));
         }
     }
 

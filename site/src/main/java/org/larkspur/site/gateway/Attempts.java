@@ -136,6 +136,7 @@ final class Attempts {
 
     /**
      * @param included the job's sites, whose ranges make up a linked dataset
+     * @param pinned the versions that those ranges must follow, where they are known
      * @param resumed the version that the attempt pinned under an earlier leader, or that of the job that it repeats
      */
     synchronized Outcome<Snapshot> open(
@@ -146,6 +147,7 @@ final class Attempts {
             ServedJobs.Job job,
             Set<DatasetName> datasets,
             Set<SiteId> included,
+            Map<SiteId, DataVersion> pinned,
             Optional<DataVersion> resumed) {
         if (!leads(term)) {
             return new Fenced<>();
@@ -169,7 +171,7 @@ final class Attempts {
             pin = pinFor(resumed.get(), () -> served.has(resumed.get(), analyst, script, job));
         } else {
             try (Pin whole = store.pinCurrent()) {
-                pin = store.pin(whole.snapshot().versionAmong(included));
+                pin = store.pin(whole.snapshot().versionAmong(included, pinned));
             }
         }
         if (pin.isEmpty()) {

@@ -242,6 +242,7 @@ final class Session {
         Set<DatasetName> datasets;
         List<SiteId> sites;
         Set<SiteId> included;
+        Map<SiteId, DataVersion> pinned = new HashMap<>();
         Optional<DataVersion> resumed;
         Optional<JobId> repeats;
         try {
@@ -252,6 +253,7 @@ final class Session {
             included = Stream.concat(
                             sites.stream(), open.getOtherSitesList().stream().map(SiteId::new))
                     .collect(Collectors.toSet());
+            open.getPinnedVersionsMap().forEach((other, name) -> pinned.put(new SiteId(other), new DataVersion(name)));
             resumed = Optional.of(open.getResumedVersion())
                     .filter(name -> !name.isEmpty())
                     .map(DataVersion::new);
@@ -285,6 +287,7 @@ final class Session {
                                 first,
                                 datasets,
                                 included,
+                                pinned,
                                 resumed),
                         purpose)
                 .ifPresent(grant -> {

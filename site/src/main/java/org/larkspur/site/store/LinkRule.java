@@ -3,7 +3,9 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.larkspur.algebra.id.SiteId;
@@ -98,9 +100,11 @@ final class LinkRule {
     }
 
     private void count(List<Place> person) {
-        long rows = 0;
+        // A job has one range of each lender.
+        Map<SiteId, Long> rows = new HashMap<>();
         for (Place one : person) {
-            rows += (long) one.cursor.cell(0);
+            rows.merge(
+                    lists.get(one.list).people().link().orElseThrow().lender(), (long) one.cursor.cell(0), Math::max);
             for (Place other : person) {
                 if (one.cursor.cell(0) > 0 && other.cursor.cell(0) > 0) {
                     shared[one.list][other.list]++;
@@ -108,6 +112,7 @@ final class LinkRule {
                 }
             }
         }
-        mostRows = Math.max(mostRows, rows);
+        mostRows =
+                Math.max(mostRows, rows.values().stream().mapToLong(own -> own).sum());
     }
 }

@@ -46,8 +46,23 @@ record LinkedRange(StoreSettings settings, TableDirectory directory, TableImport
                 .toList();
     }
 
-    static DatasetName nameOf(DatasetName dataset, SiteId lender, boolean isList) {
-        return new DatasetName(dataset + "@" + lender + (isList ? "@people" : ""));
+    private static DatasetName nameOf(People.Link link) {
+        return new DatasetName(link.dataset() + "@" + link.lender() + (link.slot() > 0 ? "@" + link.slot() : "")
+                + (link.isList() ? "@people" : ""));
+    }
+
+    /** The same table, with the same history. */
+    static Part movedTo(int slot, Part part) {
+        People people = part.people().inSlot(slot);
+        return new Part(
+                nameOf(people.link().orElseThrow()),
+                part.table(),
+                part.schema(),
+                part.currencies(),
+                "",
+                part.history(),
+                people,
+                "");
     }
 
     /** Those of a table's columns that came from its owner's file, and that a job can read. */
@@ -67,7 +82,7 @@ record LinkedRange(StoreSettings settings, TableDirectory directory, TableImport
      * @param borrowers the lender's, with their positions for keys
      * @return the range and its list
      */
-    List<Part> make(Part source, People.Lent lent, RowSource borrowers) throws IOException {
+    List<Part> make(Part source, People.Lent lent, int slot, RowSource borrowers) throws IOException {
         Schema own = BorrowerColumns.without(directory.table(source.table()).schema());
         if (own.names().contains(Linking.FOUND.name())) {
             throw new ImportException(
@@ -81,17 +96,15 @@ record LinkedRange(StoreSettings settings, TableDirectory directory, TableImport
         Join join = new Join(source, own.size(), lent.lender());
         TableId range = write(folder.sorted(RowSource.of(schema, sink -> join.run(borrowers, sink, people))));
         TableId list = write(RowSource.of(LIST, people.rows()::sendTo));
+        int most = People.rowsPerPerson(join.mostRows, source.dataset());
         return List.of(
-                partOf(source, range, lent, false, join.mostRows), partOf(source, list, lent, true, join.mostRows));
+                partOf(source, range, new People.Link(source.dataset(), lent, false, false, 1, slot), most),
+                partOf(source, list, new People.Link(source.dataset(), lent, true, false, 1, slot), most));
     }
 
-    private static Part partOf(Part source, TableId table, People.Lent lent, boolean isList, long mostRows)
-            throws ImportException {
-        DatasetName dataset = source.dataset();
-        return new Part(nameOf(dataset, lent.lender(), isList), table, source.schema(), source.currencies())
-                .with(new People(
-                        People.rowsPerPerson(mostRows, dataset),
-                        Optional.of(new People.Link(dataset, lent, isList, false, 1))));
+    private static Part partOf(Part source, TableId table, People.Link link, int rowsPerPerson) {
+        return new Part(nameOf(link), table, source.schema(), source.currencies())
+                .with(new People(rowsPerPerson, Optional.of(link)));
     }
 
     private TableId write(RowSource rows) throws IOException {

@@ -2,6 +2,7 @@ package org.larkspur.site.store;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -14,6 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.Holding;
@@ -27,7 +29,8 @@ import org.larkspur.site.store.Publication.Part;
 /**
  * One publication of a partner, as jobs see it that include different lenders. A linked dataset has the ranges of the job's lenders and
  * no others. Each choice of lenders is a snapshot with a version's name of its own, so nothing that is kept by version can mix two.
- * That name ends in a hexadecimal number, with a bit for each lender in the order of their names.
+ * That name ends in a hexadecimal number, with a bit for each lender in the order of their names, and then one for each earlier version
+ * of a lender's that has ranges.
  */
 public final class LinkedViews {
     static final LinkedViews NONE = new LinkedViews(null, List.of(), List.of());
@@ -54,10 +57,24 @@ public final class LinkedViews {
         }
     }
 
+    /** The ranges of one lender that one bit stands for: its latest, or those for an earlier version. */
+    private record Choice(SiteId lender, Optional<DataVersion> earlier) {
+        static Choice of(People.Link link) {
+            return new Choice(link.lender(), Optional.of(link.lent().version()).filter(_ -> link.slot() > 0));
+        }
+
+        boolean has(Range range) {
+            return range.link.lender().equals(lender)
+                    && earlier.map(range.link.lent().version()::equals).orElse(range.link.slot() == 0);
+        }
+    }
+
     private final Snapshot unlinked;
     private final List<Range> ranges;
     private final List<People.Link> stale;
-    private final List<SiteId> lenders;
+    private final List<Choice> choices;
+
+    /** Every lender's latest. */
     private final BigInteger all;
 
     /** Rules remember what they have found by table, so the snapshots that every step needs are made only once. */
@@ -73,12 +90,16 @@ public final class LinkedViews {
         this.stale = List.copyOf(stale);
         this.unlinked = unlinked;
         this.ranges = List.copyOf(ranges);
-        this.lenders = ranges.stream()
-                .map(range -> range.link.lender())
+        this.choices = ranges.stream()
+                .map(range -> Choice.of(range.link))
                 .distinct()
-                .sorted()
+                .sorted(Comparator.comparing((Choice choice) ->
+                                choice.earlier.map(DataVersion::name).orElse(""))
+                        .thenComparing(Choice::lender))
                 .toList();
-        this.all = BigInteger.ONE.shiftLeft(lenders.size()).subtract(BigInteger.ONE);
+        int latest = (int)
+                choices.stream().filter(choice -> choice.earlier.isEmpty()).count();
+        this.all = BigInteger.ONE.shiftLeft(latest).subtract(BigInteger.ONE);
     }
 
     /** Whether a job of these sites would lack the range of one of them. */
@@ -89,7 +110,7 @@ public final class LinkedViews {
     /** How many have a range of it, whether or not a job includes them. */
     long lendersOf(DatasetName dataset) {
         return Stream.concat(ranges.stream().map(Range::link), stale.stream())
-                .filter(link -> link.dataset().equals(dataset))
+                .filter(link -> link.dataset().equals(dataset) && link.slot() == 0)
                 .count();
     }
 
@@ -97,30 +118,41 @@ public final class LinkedViews {
         return snapshotOf(all);
     }
 
-    DataVersion versionAmong(DataVersion version, Set<SiteId> included) {
+    /** @param pinned the versions that the job has at some of the lenders. One that has no ranges here gets the latest */
+    DataVersion versionAmong(DataVersion version, Set<SiteId> included, Map<SiteId, DataVersion> pinned) {
         BigInteger chosen = BigInteger.ZERO;
-        for (int at = 0; at < lenders.size(); at++) {
-            chosen = included.contains(lenders.get(at)) ? chosen.setBit(at) : chosen;
+        for (SiteId lender : included) {
+            int at = choices.indexOf(new Choice(lender, Optional.ofNullable(pinned.get(lender))));
+            at = at < 0 ? choices.indexOf(new Choice(lender, Optional.empty())) : at;
+            chosen = at < 0 ? chosen : chosen.setBit(at);
         }
-        return lenders.isEmpty() ? version : nameOf(chosen);
+        return choices.isEmpty() ? version : nameOf(chosen);
     }
 
     Optional<Snapshot> snapshotOf(DataVersion name) {
         return Optional.of(name)
-                .filter(_ -> !lenders.isEmpty() && name.narrowing().matches("[0-9a-f]+"))
+                .filter(_ -> !choices.isEmpty() && name.narrowing().matches("[0-9a-f]+"))
                 .map(this::chosenIn)
-                .filter(chosen -> nameOf(chosen.and(all)).equals(name))
+                .filter(chosen ->
+                        nameOf(chosen).equals(name) && choicesIn(chosen).size() == chosen.bitCount())
                 .map(this::snapshotOf);
     }
 
     SortedMap<SiteId, Snapshot> byLender(DataVersion version) {
         SortedMap<SiteId, Snapshot> alone = new TreeMap<>();
-        for (int at = 0; at < lenders.size(); at++) {
-            if (chosenIn(version).testBit(at)) {
-                alone.put(lenders.get(at), snapshotOf(BigInteger.ZERO.setBit(at)));
-            }
-        }
+        choicesIn(chosenIn(version))
+                .forEach((lender, choice) ->
+                        alone.put(lender, snapshotOf(BigInteger.ZERO.setBit(choices.indexOf(choice)))));
         return alone;
+    }
+
+    private SortedMap<SiteId, Choice> choicesIn(BigInteger chosen) {
+        SortedMap<SiteId, Choice> own = new TreeMap<>();
+        IntStream.range(0, choices.size())
+                .filter(chosen::testBit)
+                .mapToObj(choices::get)
+                .forEach(choice -> own.put(choice.lender, choice));
+        return own;
     }
 
     private BigInteger chosenIn(DataVersion name) {
@@ -147,16 +179,17 @@ public final class LinkedViews {
     private Snapshot make(BigInteger chosen) {
         Map<DatasetName, Table> tables = new HashMap<>(unlinked.tables());
         Map<KeyDigest, Table> keyHashes = new HashMap<>(unlinked.keyHashes());
-        Map<DatasetName, List<Range>> byDataset = lenders.stream()
-                .filter(lender -> chosen.testBit(lenders.indexOf(lender)))
-                .flatMap(lender ->
-                        ranges.stream().filter(range -> range.link.lender().equals(lender)))
+        List<Range> taken = choicesIn(chosen).values().stream()
+                .flatMap(choice -> ranges.stream().filter(choice::has))
+                .toList();
+        Map<DatasetName, List<Range>> byDataset = taken.stream()
                 .collect(Collectors.groupingBy(range -> range.link.dataset(), TreeMap::new, Collectors.toList()));
         byDataset.forEach((dataset, own) -> {
             Holding holding = own.getFirst()
                     .cells
                     .holding()
-                    .linkedTo(own.stream().map(this::alignmentOf).toList());
+                    .linkedTo(
+                            own.stream().map(range -> alignmentOf(range, taken)).toList());
             Holding hashes =
                     new Holding(holding.site(), KeyHashes.NAME, List.of("hash"), holding.rows(), 0, holding.keys());
             int most = (int) Math.min(
@@ -173,8 +206,8 @@ public final class LinkedViews {
     }
 
     /** A product may read any dataset beside this one, so the content is that of all the lender's ranges. */
-    private RowAlignment.Linked alignmentOf(Range range) {
-        List<String> contents = ranges.stream()
+    private static RowAlignment.Linked alignmentOf(Range range, List<Range> taken) {
+        List<String> contents = taken.stream()
                 .filter(other -> other.link.lender().equals(range.link.lender()))
                 .map(Range::content)
                 .toList();

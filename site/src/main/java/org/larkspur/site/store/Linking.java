@@ -2,16 +2,15 @@ package org.larkspur.site.store;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.LinkTerms;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.gate.Rules;
@@ -35,7 +34,8 @@ public final class Linking {
     }
 
     interface Publish {
-        void the(Tables tables) throws IOException;
+        /** @param erases whether the earlier versions must go */
+        void the(Tables tables, boolean erases) throws IOException;
     }
 
     /** The last column of a linked dataset. */
@@ -107,15 +107,46 @@ public final class Linking {
      * @param borrowers the lender's, with their positions for keys
      * @throws ImportException if a rule refuses the range, and then the site serves what it did
      */
-    public void link(DatasetName dataset, People.Lent lent, RowSource borrowers) throws IOException {
-        publish.the(() -> {
-            Publication served = versions.publications().getLast();
-            Part source = served.part(dataset).orElseThrow();
-            if (!lent.matchedWith().isEmpty() && !lent.matchedWith().equals(folder.peopleOf(source))) {
-                throw new IOException("the site has published other people during the private match");
+    public void link(DatasetName dataset, People.Lent lent, RowSource borrowers, LenderVersions lenders)
+            throws IOException {
+        publish.the(
+                () -> {
+                    Publication served = versions.publications().getLast();
+                    Part source = served.part(dataset).orElseThrow();
+                    if (!lent.matchedWith().isEmpty() && !lent.matchedWith().equals(folder.peopleOf(source))) {
+                        throw new IOException("the site has published other people during the private match");
+                    }
+                    RangeSlots own = RangeSlots.of(served, dataset, lent.lender());
+                    List<Part> made = ranges.make(source, lent, own.slotFor(lent.version(), lenders), borrowers);
+                    return judged(served, dataset, own.with(made, lenders).parts());
+                },
+                slotsOf(dataset, lent.lender()).hasErasedRows(lenders));
+    }
+
+    /** The lender's versions for which one of this site's datasets needs a range, in the order in which to link them. */
+    public List<DataVersion> lacking(DatasetName dataset, SiteId lender, DatasetName follows, LenderVersions lenders) {
+        return slotsOf(dataset, lender).lacking(follows, lenders);
+    }
+
+    /** Gives up the ranges for versions that the lender has erased, or needs for no view any more. */
+    public void follow(SiteId lender, LenderVersions lenders) throws IOException {
+        for (Part source : versions.publications().getLast().ownParts()) {
+            RangeSlots before = slotsOf(source.dataset(), lender);
+            if (!before.following(lenders).equals(before)) {
+                publish.the(
+                        () -> judged(
+                                versions.publications().getLast(),
+                                source.dataset(),
+                                slotsOf(source.dataset(), lender)
+                                        .following(lenders)
+                                        .parts()),
+                        before.hasErasedRows(lenders));
             }
-            return judged(served, dataset, ranges.make(source, lent, borrowers));
-        });
+        }
+    }
+
+    private RangeSlots slotsOf(DatasetName dataset, SiteId lender) {
+        return RangeSlots.of(versions.publications().getLast(), dataset, lender);
     }
 
     /** The tables of a publication, with their people counted, and with new ranges for those that are linked. */
@@ -173,14 +204,17 @@ public final class Linking {
         String people = folder.peopleOf(source);
         List<Part> fresh = new ArrayList<>();
         for (Part range : old) {
-            People.Lent lent = range.people().link().orElseThrow().lent();
-            List<Part> made =
-                    ranges.make(source, lent, StoredBorrowers.of(directory.table(range.table()), range.dataset()));
-            if (lent.matchedWith().isEmpty() || lent.matchedWith().equals(people)) {
+            People.Link link = range.people().link().orElseThrow();
+            People.Lent lent = link.lent();
+            List<Part> made = ranges.make(
+                    source, lent, link.slot(), StoredBorrowers.of(directory.table(range.table()), range.dataset()));
+            if (!link.isStale()
+                    && (lent.matchedWith().isEmpty() || lent.matchedWith().equals(people))) {
                 fresh.addAll(made);
             } else {
                 requireLawfulChange(made, served);
                 fresh.add(range.with(range.people().stale()));
+                fresh.add(served.part(made.getLast().dataset()).orElseThrow());
             }
         }
         return judged(served, source.dataset(), fresh);
@@ -204,31 +238,30 @@ public final class Linking {
         }
     }
 
-    /** All the ranges and lists of the dataset, with the fresh ones in the place of those that are served. */
+    /** All the ranges and lists of the dataset. A lender that has any among the fresh ones has only those. */
     private List<Part> judged(Publication served, DatasetName dataset, List<Part> fresh) throws IOException {
-        Map<DatasetName, Part> all = new LinkedHashMap<>();
+        Set<SiteId> replaced = fresh.stream().map(Linking::lenderOf).collect(Collectors.toSet());
+        List<Part> all = new ArrayList<>(fresh);
         served.parts().stream()
-                .filter(part -> part.people()
-                        .link()
-                        .filter(link -> link.dataset().equals(dataset))
-                        .isPresent())
-                .forEach(part -> all.put(part.dataset(), part));
-        Set<SiteId> changed = new HashSet<>();
-        for (Part part : fresh) {
-            Part old = all.put(part.dataset(), part);
-            if (old == null || !old.table().equals(part.table())) {
-                changed.add(part.people().link().orElseThrow().lender());
-            }
-        }
+                .filter(part -> part.people().isRangeOf(dataset) && !replaced.contains(lenderOf(part)))
+                .forEach(all::add);
+        Set<SiteId> changed = fresh.stream()
+                .filter(part -> !served.part(part.dataset()).map(Part::table).equals(Optional.of(part.table())))
+                .map(Linking::lenderOf)
+                .collect(Collectors.toSet());
         LinkRule rule = new LinkRule(
                 new Rules(settings.threshold().getAsInt()),
-                all.values().stream().filter(part -> part.people().isList()).toList(),
+                all.stream().filter(part -> part.people().isList()).toList(),
                 directory);
         rule.check(changed);
         int most = People.rowsPerPerson(rule.rowsPerPerson(), dataset);
-        return all.values().stream()
+        return all.stream()
                 .map(part -> part.with(part.people().withRowsInAll(most)))
                 .toList();
+    }
+
+    private static SiteId lenderOf(Part range) {
+        return range.people().link().orElseThrow().lender();
     }
 
     /** Runs after each publication, whether it went through or not. */

@@ -35,11 +35,13 @@ public record People(int rowsPerPerson, Optional<Link> link) {
      * Of the two tables that a partner keeps for one lender: see {@link LinkedRange}.
      *
      * @param isList whether this is the list of the range's people, and not its rows
-     * @param isStale whether the partner has had other people since the private match. No job sees the range then. It stays only so that
-     *     the next can be compared with it
+     * @param isStale whether the partner has had other people since the private match, or the lender has erased a borrower. No job
+     *     sees the range then. It stays only so that the next can be compared with it
      * @param rowsPerPersonInAll the most rows that one person has in all the dataset's ranges together
+     * @param slot see {@link RangeSlots}
      */
-    public record Link(DatasetName dataset, Lent lent, boolean isList, boolean isStale, int rowsPerPersonInAll) {
+    public record Link(
+            DatasetName dataset, Lent lent, boolean isList, boolean isStale, int rowsPerPersonInAll, int slot) {
         SiteId lender() {
             return lent.lender;
         }
@@ -83,13 +85,26 @@ public record People(int rowsPerPerson, Optional<Link> link) {
 
     People withRowsInAll(int rows) {
         return new People(
-                rowsPerPerson, link.map(own -> new Link(own.dataset, own.lent, own.isList, own.isStale, rows)));
+                rowsPerPerson,
+                link.map(own -> new Link(own.dataset, own.lent, own.isList, own.isStale, rows, own.slot)));
     }
 
     People stale() {
         return new People(
                 rowsPerPerson,
-                link.map(own -> new Link(own.dataset, own.lent, own.isList, true, own.rowsPerPersonInAll)));
+                link.map(own -> new Link(own.dataset, own.lent, own.isList, true, own.rowsPerPersonInAll, own.slot)));
+    }
+
+    People inSlot(int slot) {
+        return new People(
+                rowsPerPerson,
+                link.map(
+                        own -> new Link(own.dataset, own.lent, own.isList, own.isStale, own.rowsPerPersonInAll, slot)));
+    }
+
+    /** Whether this is a range of that dataset, or a range's list. */
+    boolean isRangeOf(DatasetName dataset) {
+        return link.filter(own -> own.dataset.equals(dataset)).isPresent();
     }
 
     boolean isList() {
@@ -120,7 +135,8 @@ public record People(int rowsPerPerson, Optional<Link> link) {
                         lent,
                         json.required("is_list").asBoolean(),
                         json.required("is_stale").asBoolean(),
-                        json.required("rows_per_person_in_all").asInt())));
+                        json.required("rows_per_person_in_all").asInt(),
+                        json.path("slot").asInt())));
     }
 
     @JsonValue
@@ -135,7 +151,8 @@ public record People(int rowsPerPerson, Optional<Link> link) {
                         .put("matched_with", own.lent.matchedWith)
                         .put("is_list", own.isList)
                         .put("is_stale", own.isStale)
-                        .put("rows_per_person_in_all", own.rowsPerPersonInAll))
+                        .put("rows_per_person_in_all", own.rowsPerPersonInAll)
+                        .put("slot", own.slot))
                 .orElse(json);
     }
 }

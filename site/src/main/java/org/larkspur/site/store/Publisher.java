@@ -21,7 +21,7 @@ record Publisher(StoreSettings settings, TableDirectory directory, VersionArchiv
     }
 
     /**
-     * Datasets that were not delivered carry over.
+     * Datasets that were not delivered carry over. A linked one has just the ranges that are delivered, if any are.
      *
      * @param missed the version that the site has published and lacks, if any
      */
@@ -30,6 +30,9 @@ record Publisher(StoreSettings settings, TableDirectory directory, VersionArchiv
         Optional<Publication> last = versions.publications().stream().reduce((_, newer) -> newer);
         Map<DatasetName, Part> parts = new HashMap<>();
         last.ifPresent(publication -> publication.parts().forEach(part -> parts.put(part.dataset(), part)));
+        delivered.stream()
+                .flatMap(part -> part.people().link().stream())
+                .forEach(link -> parts.values().removeIf(old -> old.people().isRangeOf(link.dataset())));
         List<Part> known = new ArrayList<>(versions.parts());
         known.addAll(archive.history());
         delivered.forEach(part -> parts.put(part.dataset(), part.namedAsIn(known)));

@@ -185,7 +185,12 @@ public final class SiteStore implements AutoCloseable {
         return linking;
     }
 
-    private void publishLinks(Linking.Tables tables) throws IOException {
+    /** What a partner needs ranges for. */
+    public LenderVersions toLend() {
+        return LenderVersions.only(current().version());
+    }
+
+    private void publishLinks(Linking.Tables tables, boolean erases) throws IOException {
         publish(_ -> tables.make(), _ -> {}, false);
     }
 

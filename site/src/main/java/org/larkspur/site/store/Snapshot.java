@@ -36,9 +36,9 @@ public record Snapshot(
         this(version, tables, Map.of());
     }
 
-    /** The name of the same publication as a job sees it that includes only these sites. */
-    public DataVersion versionAmong(Set<SiteId> included) {
-        return links.versionAmong(version, included);
+    /** The name of the same publication as a job sees it that includes only these sites, and has pinned these versions at them. */
+    public DataVersion versionAmong(Set<SiteId> included, Map<SiteId, DataVersion> pinned) {
+        return links.versionAmong(version, included, pinned);
     }
 
     /** Empty if this publication has no such name. */

@@ -26,14 +26,16 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
         for (Part part : publication.ownParts()) {
             List<Part> linked = LinkedRange.allOf(publication, part.dataset());
             linked.stream()
-                    .filter(range -> range.people().isStale())
-                    .forEach(range -> stale.add(range.people().link().orElseThrow()));
+                    .map(range -> range.people().link().orElseThrow())
+                    .filter(link -> link.isStale() && link.slot() == 0)
+                    .forEach(stale::add);
             linked = linked.stream().filter(range -> !range.people().isStale()).toList();
             for (Part range : linked) {
                 ranges.add(LinkedViews.Range.of(
                         part, range, mapped(range, part.dataset(), List.of(), publication), settings.siteSecret()));
             }
-            if (!linked.isEmpty()) {
+            if (linked.stream()
+                    .anyMatch(range -> range.people().link().orElseThrow().slot() == 0)) {
                 continue;
             }
             SegmentedTable segments = directory.table(part.table());

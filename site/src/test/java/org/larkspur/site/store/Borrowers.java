@@ -2,8 +2,10 @@ package org.larkspur.site.store;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DataVersion;
@@ -37,15 +39,17 @@ public final class Borrowers {
         link(partner, lender, people, "");
     }
 
-    static void link(SiteStore partner, String lender, IntStream people, String matchedWith) throws IOException {
+    static void link(SiteStore partner, String lender, IntStream people, String matchedWith, DataVersion... earlier)
+            throws IOException {
         int[] all = people.toArray();
+        DataVersion version = new DataVersion("v" + all.length);
         partner.linking()
                 .link(
                         BUREAU,
                         new People.Lent(
                                 new SiteId(lender),
                                 new DatasetName("loans"),
-                                new DataVersion("v" + all.length),
+                                version,
                                 new KeyDigest(0, all.length),
                                 matchedWith),
                         RowSource.of(BorrowerHash.CELLS, sink -> {
@@ -54,6 +58,10 @@ public final class Borrowers {
                                 BorrowerHash.ofKey(all[position]).writeTo(cells, 0);
                                 sink.accept(position, cells, 0);
                             }
-                        }));
+                        }),
+                        new LenderVersions(
+                                Stream.concat(Stream.of(earlier), Stream.of(version))
+                                        .toList(),
+                                Set.of()));
     }
 }

@@ -52,7 +52,8 @@ class LinkingTest {
             assertThat(all.tables().get(BUREAU).holding().schema().names()).containsExactly("x", "found");
             assertThat(cellsOf(all)).containsExactly(leftJoin(KNOWN, NORTH, SOUTH, WEST));
 
-            DataVersion some = all.versionAmong(Set.of(new SiteId("west"), new SiteId("north"), new SiteId("other")));
+            DataVersion some =
+                    all.versionAmong(Set.of(new SiteId("west"), new SiteId("north"), new SiteId("other")), Map.of());
             try (Pin pin = store.pin(some).orElseThrow()) {
                 Table table = pin.snapshot().tables().get(BUREAU);
                 assertThat(pin.snapshot().version()).isEqualTo(some).isNotEqualTo(all.version());

@@ -1,0 +1,101 @@
+package org.larkspur.site.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.site.store.Publication.Part;
+
+/**
+ * The ranges that one dataset has for one lender. Slot 0 has the latest, with which the next is compared. An earlier one moves to a free
+ * slot for as long as the lender answers some view from its version.
+ *
+ * @param parts the ranges and their lists
+ */
+record RangeSlots(List<Part> parts) {
+    static RangeSlots of(Publication publication, DatasetName dataset, SiteId lender) {
+        return new RangeSlots(publication.parts().stream()
+                .filter(part -> part.people()
+                        .link()
+                        .filter(link ->
+                                link.dataset().equals(dataset) && link.lender().equals(lender))
+                        .isPresent())
+                .toList());
+    }
+
+    /** The versions that are still to be linked, oldest first. One that was passed over stays so, since ranges only go forward. */
+    List<DataVersion> lacking(DatasetName follows, LenderVersions versions) {
+        List<DataVersion> lacking = new ArrayList<>();
+        boolean hasLater = false;
+        for (DataVersion version : versions.served().reversed()) {
+            Optional<People.Link> range = rangeFor(version, versions)
+                    .filter(link -> link.lent().follows().equals(follows));
+            if (range.map(People.Link::isStale).orElse(!hasLater)) {
+                lacking.addFirst(version);
+            }
+            hasLater |= range.isPresent();
+        }
+        return lacking;
+    }
+
+    /** Where the range for that version belongs. */
+    int slotFor(DataVersion version, LenderVersions versions) {
+        return rangeFor(version, versions).map(People.Link::slot).orElse(0);
+    }
+
+    /** @param made a range and its list, in their slot */
+    RangeSlots with(List<Part> made, LenderVersions versions) {
+        People.Link fresh = linkOf(made.getFirst());
+        List<Part> all = new ArrayList<>(made);
+        List<Part> others = parts.stream()
+                .filter(part -> !versionOf(part).equals(fresh.lent().version()))
+                .filter(part -> versions.served().contains(versionOf(part)) || (fresh.slot() > 0 && slotOf(part) == 0))
+                .toList();
+        int free = IntStream.iterate(1, slot -> slot + 1)
+                .filter(slot -> others.stream().noneMatch(part -> slotOf(part) == slot))
+                .findFirst()
+                .orElseThrow();
+        others.forEach(part -> all.add(slotOf(part) == fresh.slot() ? LinkedRange.movedTo(free, part) : part));
+        return new RangeSlots(all);
+    }
+
+    /** Without the ranges that no job can use any more. The latest stays, but no job sees it once its version is erased. */
+    RangeSlots following(LenderVersions versions) {
+        return new RangeSlots(parts.stream()
+                .filter(part -> slotOf(part) == 0 || versions.served().contains(versionOf(part)))
+                .map(part -> versions.erased().contains(versionOf(part))
+                        ? part.with(part.people().stale())
+                        : part)
+                .toList());
+    }
+
+    boolean hasErasedRows(LenderVersions versions) {
+        return links().anyMatch(link -> versions.erased().contains(link.lent().version()));
+    }
+
+    private Optional<People.Link> rangeFor(DataVersion version, LenderVersions versions) {
+        return links().filter(link ->
+                        link.lent().version().equals(version) && (link.slot() == 0 || !versions.isCurrent(version)))
+                .findAny();
+    }
+
+    private Stream<People.Link> links() {
+        return parts.stream().map(RangeSlots::linkOf);
+    }
+
+    private static People.Link linkOf(Part part) {
+        return part.people().link().orElseThrow();
+    }
+
+    private static DataVersion versionOf(Part part) {
+        return linkOf(part).lent().version();
+    }
+
+    private static int slotOf(Part part) {
+        return linkOf(part).slot();
+    }
+}

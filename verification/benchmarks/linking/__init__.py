@@ -1,0 +1,1 @@
+"""Private linking: its time and memory."""
