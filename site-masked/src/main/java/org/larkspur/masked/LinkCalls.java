@@ -68,7 +68,7 @@ final class LinkCalls implements AutoCloseable {
     }
 
     private Terms terms() {
-        return new Terms(site.store().toLend(), site.policy().current());
+        return new Terms(linking.toLend(), site.policy().current());
     }
 
     private boolean holds(Terms terms) {
@@ -124,19 +124,16 @@ final class LinkCalls implements AutoCloseable {
                     Release.LINK_OPT_IN,
                     PeerWire.OptIn.newBuilder()
                             .setLink(LinkWire.Offer.newBuilder()
-                                    .setVersion(served.isEmpty() ? "" : served.getLast())
-                                    .addAllEarlier(served.subList(0, Math.max(0, served.size() - 1)))
-                                    .addAllErased(terms.versions.erased().stream()
-                                            .map(DataVersion::name)
-                                            .sorted()
-                                            .toList())
-                                    .setIsPrivate(sharing == Sharing.PRIVATE)
+                                    .setVersion(served.getLast())
+                                    .addAllEarlier(served.subList(0, served.size() - 1))
+                                    .setErasure(terms.versions.erasure())
+.setIsPrivate(sharing == Sharing.PRIVATE)
                                     .setTerms(termsOfRanges(terms.policy)))
                             .build());
             LinkWire.Wants wants = session.hear(LinkWire.Wants.getDefaultInstance());
             for (LinkWire.Wants.Want want : wants.getWantsList()) {
                 String version =
-                        want.getEarlier().isEmpty() && !served.isEmpty() ? served.getLast() : want.getEarlier();
+                        want.getEarlier().isEmpty() ? served.getLast() : want.getEarlier();
                 if (!served.contains(version)) {
                     throw new IOException("it wants a version that was not offered");
                 }

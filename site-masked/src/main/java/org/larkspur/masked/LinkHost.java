@@ -106,10 +106,9 @@ final class LinkHost implements AutoCloseable {
     private static LenderVersions versionsIn(LinkWire.Offer offer) {
         return new LenderVersions(
                 Stream.concat(offer.getEarlierList().stream(), Stream.of(offer.getVersion()))
-                        .filter(name -> !name.isEmpty())
                         .map(name -> new DataVersion(name).whole())
                         .toList(),
-                offer.getErasedList().stream().map(DataVersion::new).collect(Collectors.toSet()));
+offer.getErasure());
     }
 
     private void serve(LinkSession lender, SitePolicy policy, LenderVersions versions, boolean isPrivate)
@@ -130,7 +129,7 @@ final class LinkHost implements AutoCloseable {
                 .findAny()
                 .orElseThrow(() -> new IOException("it offered what was not asked for"));
         DataVersion version =
-                want.getEarlier().isEmpty() ? versions.served().getLast() : new DataVersion(want.getEarlier());
+                want.getEarlier().isEmpty() ? versions.current() : new DataVersion(want.getEarlier());
         DatasetName dataset = new DatasetName(choice.getDataset());
         Path files = linking.folder().lentBy(lender.peer(), dataset);
         boolean linked = true;
@@ -159,7 +158,7 @@ final class LinkHost implements AutoCloseable {
                         .ifPresent(version -> wants.addWants(LinkWire.Wants.Want.newBuilder()
                                 .setDataset(dataset.name())
                                 .setFollows(followed.name())
-                                .setEarlier(version.equals(versions.served().getLast()) ? "" : version.name())));
+                                .setEarlier(version.equals(versions.current()) ? "" : version.name())));
             }
         });
         return wants.build();
@@ -182,7 +181,8 @@ final class LinkHost implements AutoCloseable {
                     policy.follows().get(dataset),
                     version,
                     new KeyDigest(choice.getKeysHigh(), choice.getKeysLow()),
-                    isPrivate ? tags.peopleOf(pin, dataset) : "");
+                    isPrivate ? tags.peopleOf(pin, dataset) : "",
+ versions.erasure());
             Path files = linking.folder().lentBy(lender.peer(), dataset);
             list = new RowFile(files.resolve(Sha256.hex(lent + " " + choice.getRows())), BorrowerHash.CELLS);
             OrphanedFiles.delete(files, Set.of(list.path()));

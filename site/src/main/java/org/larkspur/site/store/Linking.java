@@ -1,5 +1,10 @@
 package org.larkspur.site.store;
 
+import org.larkspur.protocol.disk.Durable;
+import java.util.HexFormat;
+import java.security.SecureRandom;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +46,8 @@ public final class Linking {
     /** The last column of a linked dataset. */
     public static final Column FOUND = new Column("found", Column.Kind.BOOLEAN, List.of());
 
+    private static final String ERASURE = "last-erasure";
+
     private final Publisher publisher;
     private final StoreSettings settings;
     private final TableDirectory directory;
@@ -51,8 +58,9 @@ public final class Linking {
     private final LinkedRange ranges;
     private final LendersTerms terms;
     private final Set<LinkTerms.Failure> failures = ConcurrentHashMap.newKeySet();
+    private volatile String erasure;
 
-    Linking(Publisher publisher, TableImporter importer, Versions versions, Publish publish, Runnable announce) {
+    Linking(Publisher publisher, TableImporter importer, Versions versions, Publish publish, Runnable announce) throws IOException {
         this.publisher = publisher;
         this.settings = publisher.settings();
         this.directory = publisher.directory();
@@ -62,6 +70,8 @@ public final class Linking {
         this.folder = new LinkFolder(settings, directory);
         this.ranges = new LinkedRange(settings, directory, importer, folder);
         this.terms = new LendersTerms(settings.archiveFolder().resolve("lenders-terms"));
+ Path noted = settings.archiveFolder().resolve(ERASURE);
+ this.erasure = Files.exists(noted) ? HexFormat.of().formatHex(Files.readAllBytes(noted)) : "";
     }
 
     public LendersTerms terms() {
@@ -109,18 +119,33 @@ public final class Linking {
      */
     public void link(DatasetName dataset, People.Lent lent, RowSource borrowers, LenderVersions lenders)
             throws IOException {
-        publish.the(
-                () -> {
-                    Publication served = versions.publications().getLast();
-                    Part source = served.part(dataset).orElseThrow();
-                    if (!lent.matchedWith().isEmpty() && !lent.matchedWith().equals(folder.peopleOf(source))) {
-                        throw new IOException("the site has published other people during the private match");
-                    }
-                    RangeSlots own = RangeSlots.of(served, dataset, lent.lender());
-                    List<Part> made = ranges.make(source, lent, own.slotFor(lent.version(), lenders), borrowers);
-                    return judged(served, dataset, own.with(made, lenders).parts());
-                },
-                slotsOf(dataset, lent.lender()).hasErasedRows(lenders));
+        boolean erases = slotsOf(dataset, lent.lender()).hasErasedRows(lenders);
+        publish.the(() -> {
+            Publication served = versions.publications().getLast();
+            Part source = served.part(dataset).orElseThrow();
+            if (!lent.matchedWith().isEmpty() && !lent.matchedWith().equals(folder.peopleOf(source))) {
+                throw new IOException("the site has published other people during the private match");
+            }
+            RangeSlots own = RangeSlots.of(served, dataset, lent.lender());
+            List<Part> made = ranges.make(source, lent, own.slotFor(lent.version(), lenders), borrowers);
+            return judged(served, dataset, own.with(made, lenders).parts());
+        }, false);
+        if (erases) {
+            publish.the(List::of, true);
+        }
+    }
+
+    /** At a lender, before an erasure takes effect. Its partners then give up the ranges that they have. */
+    void noteErasure() throws IOException {
+        byte[] name = new byte[Long.BYTES];
+ new SecureRandom().nextBytes(name);
+        Durable.write(settings.archiveFolder().resolve(ERASURE), name);
+        erasure = HexFormat.of().formatHex(name);
+    }
+
+    /** What this site's partners need ranges for. Waits for no disk. */
+    public LenderVersions toLend() {
+        return new LenderVersions(versions.answeringSomeView(), erasure);
     }
 
     /** The lender's versions for which one of this site's datasets needs a range, in the order in which to link them. */

@@ -53,7 +53,7 @@ record RangeSlots(List<Part> parts) {
         List<Part> all = new ArrayList<>(made);
         List<Part> others = parts.stream()
                 .filter(part -> !versionOf(part).equals(fresh.lent().version()))
-                .filter(part -> versions.served().contains(versionOf(part)) || (fresh.slot() > 0 && slotOf(part) == 0))
+                .filter(part -> isNeeded(part, versions) || (fresh.slot() > 0 && slotOf(part) == 0))
                 .toList();
         int free = IntStream.iterate(1, slot -> slot + 1)
                 .filter(slot -> others.stream().noneMatch(part -> slotOf(part) == slot))
@@ -63,23 +63,29 @@ record RangeSlots(List<Part> parts) {
         return new RangeSlots(all);
     }
 
-    /** Without the ranges that no job can use any more. The latest stays, but no job sees it once its version is erased. */
+    /** Without the ranges that no job can use any more. The latest stays, but after an erasure no job sees it. */
     RangeSlots following(LenderVersions versions) {
         return new RangeSlots(parts.stream()
-                .filter(part -> slotOf(part) == 0 || versions.served().contains(versionOf(part)))
-                .map(part -> versions.erased().contains(versionOf(part))
-                        ? part.with(part.people().stale())
-                        : part)
+                .filter(part -> slotOf(part) == 0 || isNeeded(part, versions))
+                .map(part -> isErased(part, versions) ? part.with(part.people().stale()) : part)
                 .toList());
     }
 
     boolean hasErasedRows(LenderVersions versions) {
-        return links().anyMatch(link -> versions.erased().contains(link.lent().version()));
+        return parts.stream().anyMatch(part -> isErased(part, versions));
+    }
+
+    private static boolean isErased(Part part, LenderVersions versions) {
+        return !linkOf(part).lent().erasure().equals(versions.erasure());
+    }
+
+    private static boolean isNeeded(Part part, LenderVersions versions) {
+        return versions.served().contains(versionOf(part)) && !isErased(part, versions);
     }
 
     private Optional<People.Link> rangeFor(DataVersion version, LenderVersions versions) {
         return links().filter(link ->
-                        link.lent().version().equals(version) && (link.slot() == 0 || !versions.isCurrent(version)))
+                        link.lent().version().equals(version) && (link.slot() == 0 || !versions.current().equals(version)))
                 .findAny();
     }
 

@@ -185,11 +185,6 @@ public final class SiteStore implements AutoCloseable {
         return linking;
     }
 
-    /** What a partner needs ranges for. */
-    public LenderVersions toLend() {
-        return LenderVersions.only(current().version());
-    }
-
     private void publishLinks(Linking.Tables tables, boolean erases) throws IOException {
         publish(_ -> tables.make(), _ -> {}, false);
     }

@@ -51,7 +51,7 @@ public final class Borrowers {
                                 new DatasetName("loans"),
                                 version,
                                 new KeyDigest(0, all.length),
-                                matchedWith),
+                                matchedWith, ""),
                         RowSource.of(BorrowerHash.CELLS, sink -> {
                             double[] cells = new double[BorrowerHash.CELLS];
                             for (int position = 0; position < all.length; position++) {
@@ -62,6 +62,6 @@ public final class Borrowers {
                         new LenderVersions(
                                 Stream.concat(Stream.of(earlier), Stream.of(version))
                                         .toList(),
-                                Set.of()));
+                                ""));
     }
 }
