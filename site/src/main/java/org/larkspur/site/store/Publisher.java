@@ -37,7 +37,7 @@ record Publisher(
     }
 
     /**
-     * Datasets that were not delivered carry over.
+     * Datasets that were not delivered carry over. A linked one has just the ranges that are delivered, if any are.
      *
      * @param missed the version that the site has published and lacks, if any
      */
@@ -48,6 +48,9 @@ record Publisher(
         Optional<Publication> stored = last.map(_ -> versions.stored());
         Map<DatasetName, Part> parts = new HashMap<>();
         stored.ifPresent(publication -> publication.parts().forEach(part -> parts.put(part.dataset(), part)));
+        delivered.stream()
+                .flatMap(part -> part.people().link().stream())
+                .forEach(link -> parts.values().removeIf(old -> old.people().isRangeOf(link.dataset())));
         List<Part> known = new ArrayList<>(versions.publications().reversed().stream()
                 .flatMap(own -> own.parts().stream())
                 .toList());

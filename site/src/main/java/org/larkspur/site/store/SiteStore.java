@@ -197,7 +197,7 @@ public final class SiteStore implements AutoCloseable {
         return linking;
     }
 
-    private void publishLinks(Linking.Tables tables) throws IOException {
+    private void publishLinks(Linking.Tables tables, boolean erases) throws IOException {
         publish(
                 _ -> {
                     if (versions.waiting().isPresent()) {
@@ -207,7 +207,7 @@ public final class SiteStore implements AutoCloseable {
                 },
                 _ -> {},
                 false,
-                false);
+                erases);
     }
 
     /** For what it announces. To read its blocks, pin it. */
