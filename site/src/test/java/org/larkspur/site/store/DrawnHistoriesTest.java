@@ -1,0 +1,168 @@
+package org.larkspur.site.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.larkspur.site.store.RollingSite.BAD;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.larkspur.algebra.id.DataVersion;
+
+/**
+ * Draws hostile histories, in which batches leave or default together but for a straggler, and segments nearly follow the batches or each
+ * other. The threshold is 3, so every combination of the served totals can be searched for one that rests on one row or two.
+ */
+class DrawnHistoriesTest {
+    private static final int THRESHOLD = 3;
+    private static final int MONTHS = 7;
+    private static final int NEVER = 99;
+    private static final List<List<String>> VIEWS = List.of(List.of(), List.of("year"), List.of("sex"));
+
+    private record Loan(int arrives, int leaves, int defaults, double[] cells) {}
+
+    @Test
+    void noCombinationOfServedTotalsRestsOnTooFewRows(@TempDir Path root) throws IOException {
+        int later = 0;
+        for (int seed = 0; seed < 40; seed++) {
+            List<Loan> loans = draw(new Random(seed));
+            Map<DataVersion, Integer> months = new HashMap<>();
+            List<BitSet> served = new ArrayList<>();
+            try (RollingSite site = new RollingSite(new Disks(root.resolve("site" + seed)), THRESHOLD)) {
+                site.start(bookIn(0, loans));
+                for (int month = 0; month < MONTHS; month++) {
+                    site.publish(bookIn(month, loans));
+                    months.putIfAbsent(site.store.current().version(), month);
+                    for (int view = 0; view < VIEWS.size(); view++) {
+                        int from = months.get(site.versionFor(VIEWS.get(view).toArray(String[]::new)).version());
+                        served.addAll(groupsOf(view, from, loans));
+                        later += view > 0 && from > 0 && from == month ? 1 : 0;
+                    }
+                }
+            }
+            assertThat(isolatesFew(served, loans.size())).as("seed %d", seed).isFalse();
+        }
+        assertThat(later).isGreaterThan(40);
+    }
+
+    /** The search has teeth: this is the rule without classes. */
+    @Test
+    void itIsNotEnoughThatEachGroupHasChangedInEnoughRows() {
+        long leaks = IntStream.range(0, 40)
+                .filter(seed -> {
+                    List<Loan> loans = draw(new Random(seed));
+                    List<BitSet> served = new ArrayList<>();
+                    for (int view = 0; view < VIEWS.size(); view++) {
+                        List<BitSet> last = groupsOf(view, 0, loans);
+                        for (int month = 0; month < MONTHS; month++) {
+                            List<BitSet> next = groupsOf(view, month, loans);
+                            last = differEnough(last, next) ? next : last;
+                            served.addAll(last);
+                        }
+                    }
+                    return isolatesFew(served, loans.size());
+                })
+                .count();
+
+        assertThat(leaks).isGreaterThan(5);
+    }
+
+    private static boolean differEnough(List<BitSet> last, List<BitSet> next) {
+        return IntStream.range(0, last.size()).allMatch(at -> {
+            BitSet changed = (BitSet) last.get(at).clone();
+            changed.xor(next.get(at));
+            return changed.isEmpty() || changed.cardinality() >= THRESHOLD;
+        });
+    }
+
+    private static List<Loan> draw(Random random) {
+        List<Loan> loans = new ArrayList<>();
+        for (int month = 0; month < MONTHS; month++) {
+            int rows = month == 0 ? 200 : List.of(0, 1, 40, 60, 60, 80).get(random.nextInt(6));
+            int leaves = month == 0 || random.nextBoolean() ? NEVER : month + random.nextInt(1, 4);
+            int defaults = month + (month == 0 ? 0 : random.nextInt(2));
+            int pattern = month == 0 ? 0 : random.nextInt(4);
+            for (int row = 0; row < rows; row++) {
+                boolean strays = row == 0 && random.nextBoolean();
+                int year = pattern == 3 ? 1 : random.nextInt(2);
+                int sex = pattern == 1 || pattern == 2 ? (strays ? 1 - year : year) : random.nextInt(2);
+                loans.add(new Loan(
+                        month,
+                        row == 1 && random.nextInt(3) == 0 ? month + random.nextInt(1, 9) : leaves,
+                        random.nextInt(3) == 0 ? defaults : NEVER,
+                        new double[] {random.nextInt(1_000_000), 2 * year, 2 * sex, 0}));
+            }
+        }
+        return loans;
+    }
+
+    private static SortedMap<Long, double[]> bookIn(int month, List<Loan> loans) {
+        SortedMap<Long, double[]> book = new TreeMap<>();
+        where(loans, at -> isPresent(loans.get(at), month)).stream().forEach(at -> {
+            double[] cells = loans.get(at).cells.clone();
+            cells[BAD] = loans.get(at).defaults <= month ? 1 : 0;
+            book.put((long) at, cells);
+        });
+        return book;
+    }
+
+    private static boolean isPresent(Loan loan, int month) {
+        return loan.arrives <= month && month < loan.leaves;
+    }
+
+    /** The defaults and the other loans of each part. */
+    private static List<BitSet> groupsOf(int view, int month, List<Loan> loans) {
+        return IntStream.range(0, view == 0 ? 2 : 4)
+                .mapToObj(group -> where(
+                        loans,
+                        at -> isPresent(loans.get(at), month)
+                                && (loans.get(at).defaults <= month) == (group % 2 == 0)
+                                && (view == 0 || (loans.get(at).cells[view] == 0) == (group < 2))))
+                .toList();
+    }
+
+    private static BitSet where(List<Loan> loans, IntPredicate takes) {
+        return IntStream.range(0, loans.size()).filter(takes).collect(BitSet::new, BitSet::set, BitSet::or);
+    }
+
+    /** A vector of one or two rows lies in the span just if what is left of those rows' unit vectors outside it is dependent. */
+    private static boolean isolatesFew(List<BitSet> groups, int rows) {
+        List<double[]> basis = new ArrayList<>();
+        for (BitSet group : groups) {
+            double[] rest = IntStream.range(0, rows).mapToDouble(row -> group.get(row) ? 1 : 0).toArray();
+            for (double[] known : basis) {
+                double share = dot(rest, known);
+                Arrays.setAll(rest, row -> rest[row] - share * known[row]);
+            }
+            double length = Math.sqrt(dot(rest, rest));
+            if (length > 1e-6) {
+                basis.add(Arrays.stream(rest).map(cell -> cell / length).toArray());
+            }
+        }
+        double[][] inSpan = IntStream.range(0, rows)
+                .mapToObj(row -> basis.stream().mapToDouble(known -> known[row]).toArray())
+                .toArray(double[][]::new);
+        double[] outside = Arrays.stream(inSpan).mapToDouble(own -> 1 - dot(own, own)).toArray();
+        return IntStream.range(0, rows).anyMatch(one -> IntStream.range(0, rows)
+                .anyMatch(other -> other != one && outside[one] * outside[other] - Math.pow(dot(inSpan[one], inSpan[other]), 2) < 1e-9));
+    }
+
+    private static double dot(double[] one, double[] other) {
+        double sum = 0;
+        for (int at = 0; at < one.length; at++) {
+            sum += one[at] * other[at];
+        }
+        return sum;
+    }
+}
