@@ -1058,3 +1058,8 @@ One entry for each bug, under its id.
 - [6802](6802-a-slow-sites-jobs-give-way.md) A slow site's jobs give way
 - [6803](6803-the-planner-knows-the-widest-table.md) The planner knows the widest table
 - [7100](7100-an-attack-on-the-rules-for-versions.md) An attack on the rules for versions
+- [7800](7800-a-models-review.md) A model's review, without a new guard
+- [7600](7600-the-catalog-shows-what-the-ledger-has.md) The catalog shows what the ledger has
+- [7300](7300-runs-are-compared-by-place.md) The runs' aggregates are compared by their place in the script
+- [7400](7400-one-fill-and-nested-levels.md) One fill for all lenders, and levels that nest between cohorts
+- [7200](7200-K19-fit-the-remainder.md) K19: fit the remainder, and guess nothing

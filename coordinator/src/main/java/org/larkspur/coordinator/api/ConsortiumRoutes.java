@@ -61,7 +61,9 @@ final class ConsortiumRoutes {
             long firstRow,
             long rows,
             int leastLenders,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> asOf) {}
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<Double>> segments,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> asOf,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> earlierVersions) {}
 
     private record Site(
             String name,
@@ -212,7 +214,11 @@ final class ConsortiumRoutes {
                         map.firstRowAt(holding.site()),
                         holding.rows(),
                         catalog.leastLenders(holding.site()),
-                        datesOf(holding)))
+                        catalog.cohortTerms(holding.site()).segmentsOf(map.dataset()),
+                        datesOf(holding),
+                        holding.freshness().earlier().stream()
+                                .map(DataVersion::name)
+                                .toList()))
                 .toList();
         List<String> sameKeys = catalog.datasets().stream()
                 .filter(other -> !other.dataset().equals(map.dataset()) && other.hasKeysOf(map))

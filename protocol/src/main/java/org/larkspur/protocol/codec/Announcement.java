@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.catalog.CohortTerms;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Freshness;
 import org.larkspur.algebra.catalog.Holding;
@@ -38,7 +39,6 @@ import org.larkspur.protocol.Wire;
  * @param logSeq how long its boundary log was then, which puts its announcements in order
  * @param masked empty unless the site opts in to masked exchange
  * @param needsApprovals whether it answers only what an approved script asks
- * @param leastLenders see {@link Catalog#leastLenders}
  */
 public record Announcement(
         DataVersion version,
@@ -47,7 +47,7 @@ public record Announcement(
         long logSeq,
         Optional<MaskedTerms> masked,
         boolean needsApprovals,
-        int leastLenders,
+        CohortTerms cohorts,
         PublicationState publication,
         LinkTerms links) {
     /** The most that a coordinator keeps of one, encoded. It fits in one entry of the ledger. */
@@ -98,7 +98,7 @@ public record Announcement(
                 announcement.getLogSeq(),
                 masked,
                 announcement.getNeedsApprovals(),
-                announcement.getLeastLenders(),
+                DeclaredSegments.decode(announcement),
                 new PublicationState(
                         announcement.getPublication(),
                         announcement.getSchemas(),
@@ -114,7 +114,8 @@ public record Announcement(
                 .setVersion(version.name())
                 .setLogSeq(logSeq)
                 .setNeedsApprovals(needsApprovals)
-                .setLeastLenders(leastLenders)
+                .setLeastLenders(cohorts.leastLenders())
+                .addAllSegments(DeclaredSegments.encode(cohorts))
                 .setPublication(publication.number())
                 .setSchemas(publication.schemas())
                 .setProposal(publication.proposal());
@@ -175,7 +176,7 @@ public record Announcement(
                 named.add(new Withheld(holding.site(), holding.dataset(), Refusal.LARGE_CATALOG));
             }
         }
-        return new Announcement(version, kept, named, logSeq, masked, needsApprovals, leastLenders, publication, links);
+        return new Announcement(version, kept, named, logSeq, masked, needsApprovals, cohorts, publication, links);
     }
 
     /** As a job that includes only these sites sees it: a linked dataset has their ranges and no others. */
@@ -197,7 +198,7 @@ public record Announcement(
                 kept.add(holding.linkedTo(ranges));
             }
         }
-        return new Announcement(version, kept, named, logSeq, masked, needsApprovals, leastLenders, publication, links);
+        return new Announcement(version, kept, named, logSeq, masked, needsApprovals, cohorts, publication, links);
     }
 
     /** Empty if it names no dataset. */
@@ -215,9 +216,8 @@ public record Announcement(
 
     /** What some sites' announcements say of the wanted datasets. */
     public static Catalog catalogOf(Collection<Announcement> announcements, Predicate<DatasetName> wanted) {
-        Map<SiteId, Integer> leastLenders = new HashMap<>();
-        announcements.forEach(one ->
-                one.site().ifPresent(site -> leastLenders.put(site, Math.max(1, one.leastLenders))));
+        Map<SiteId, CohortTerms> terms = new HashMap<>();
+        announcements.forEach(one -> one.site().ifPresent(site -> terms.put(site, one.cohorts)));
         return new Catalog(
                         announcements.stream()
                                 .flatMap(announcement -> announcement.holdings.stream())
@@ -236,7 +236,7 @@ public record Announcement(
                                 .flatMap(announcement ->
                                         announcement.holdings.stream().map(Holding::site))
                                 .collect(Collectors.toSet()))
-                .withLeastLenders(leastLenders);
+                .withCohortTerms(terms);
     }
 
     /** The opt-ins among some sites' announcements. */
@@ -274,6 +274,9 @@ public record Announcement(
                 .putAllTypes(typesOf(holding.schema()))
                 .putAllCurrencies(new TreeMap<>(holding.currencies()))
                 .addAllLinks(holding.links().stream().map(Links::encode).toList())
+                .addAllEarlierVersions(holding.freshness().earlier().stream()
+                        .map(DataVersion::name)
+                        .toList())
                 .putAllAsOf(daysOf(holding.freshness()))
                 .setRows(holding.rows())
                 .setMeanKey(holding.meanKey())
@@ -285,7 +288,9 @@ public record Announcement(
     private static Freshness freshnessOf(Wire.Holding holding) {
         Map<String, LocalDate> dates = new HashMap<>();
         holding.getAsOfMap().forEach((view, day) -> dates.put(view, LocalDate.ofEpochDay(day)));
-        return new Freshness(dates);
+        return new Freshness(
+                dates,
+                holding.getEarlierVersionsList().stream().map(DataVersion::new).toList());
     }
 
     private static Map<String, Integer> daysOf(Freshness freshness) {

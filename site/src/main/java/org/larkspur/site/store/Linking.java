@@ -1,12 +1,11 @@
 package org.larkspur.site.store;
 
-import org.larkspur.protocol.disk.Durable;
-import java.util.HexFormat;
-import java.security.SecureRandom;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -22,6 +21,7 @@ import org.larkspur.gate.Rules;
 import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
+import org.larkspur.protocol.disk.Durable;
 import org.larkspur.site.store.Publication.Part;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +60,8 @@ public final class Linking {
     private final Set<LinkTerms.Failure> failures = ConcurrentHashMap.newKeySet();
     private volatile String erasure;
 
-    Linking(Publisher publisher, TableImporter importer, Versions versions, Publish publish, Runnable announce) throws IOException {
+    Linking(Publisher publisher, TableImporter importer, Versions versions, Publish publish, Runnable announce)
+            throws IOException {
         this.publisher = publisher;
         this.settings = publisher.settings();
         this.directory = publisher.directory();
@@ -70,8 +71,8 @@ public final class Linking {
         this.folder = new LinkFolder(settings, directory);
         this.ranges = new LinkedRange(settings, directory, importer, folder);
         this.terms = new LendersTerms(settings.archiveFolder().resolve("lenders-terms"));
- Path noted = settings.archiveFolder().resolve(ERASURE);
- this.erasure = Files.exists(noted) ? HexFormat.of().formatHex(Files.readAllBytes(noted)) : "";
+        Path noted = settings.archiveFolder().resolve(ERASURE);
+        this.erasure = Files.exists(noted) ? HexFormat.of().formatHex(Files.readAllBytes(noted)) : "";
     }
 
     public LendersTerms terms() {
@@ -119,26 +120,24 @@ public final class Linking {
      */
     public void link(DatasetName dataset, People.Lent lent, RowSource borrowers, LenderVersions lenders)
             throws IOException {
-        boolean erases = slotsOf(dataset, lent.lender()).hasErasedRows(lenders);
-        publish.the(() -> {
-            Publication served = versions.publications().getLast();
-            Part source = served.part(dataset).orElseThrow();
-            if (!lent.matchedWith().isEmpty() && !lent.matchedWith().equals(folder.peopleOf(source))) {
-                throw new IOException("the site has published other people during the private match");
-            }
-            RangeSlots own = RangeSlots.of(served, dataset, lent.lender());
-            List<Part> made = ranges.make(source, lent, own.slotFor(lent.version(), lenders), borrowers);
-            return judged(served, dataset, own.with(made, lenders).parts());
-        }, false);
-        if (erases) {
-            publish.the(List::of, true);
-        }
+        publish.the(
+                () -> {
+                    Publication served = versions.publications().getLast();
+                    Part source = served.part(dataset).orElseThrow();
+                    if (!lent.matchedWith().isEmpty() && !lent.matchedWith().equals(folder.peopleOf(source))) {
+                        throw new IOException("the site has published other people during the private match");
+                    }
+                    RangeSlots own = RangeSlots.of(served, dataset, lent.lender());
+                    List<Part> made = ranges.make(source, lent, own.slotFor(lent.version(), lenders), borrowers);
+                    return judged(served, dataset, own.with(made, lenders).parts());
+                },
+                slotsOf(dataset, lent.lender()).hasErasedRows(lenders));
     }
 
     /** At a lender, before an erasure takes effect. Its partners then give up the ranges that they have. */
     void noteErasure() throws IOException {
         byte[] name = new byte[Long.BYTES];
- new SecureRandom().nextBytes(name);
+        new SecureRandom().nextBytes(name);
         Durable.write(settings.archiveFolder().resolve(ERASURE), name);
         erasure = HexFormat.of().formatHex(name);
     }
@@ -175,7 +174,7 @@ public final class Linking {
     }
 
     /** The tables of a publication, with their people counted, and with new ranges for those that are linked. */
-    List<Part> completed(List<Part> delivered) throws IOException {
+    List<Part> completed(List<Part> delivered, boolean erases) throws IOException {
         Optional<Publication> served =
                 versions.publications().reversed().stream().findFirst();
         List<Part> parts = new ArrayList<>();
@@ -194,7 +193,7 @@ public final class Linking {
             } else {
                 parts.add(part.with(new People(rowsPerPerson(part), Optional.empty())));
                 forget(failure -> failure.dataset().equals(part.dataset()));
-                parts.addAll(served.isPresent() ? rangesFor(part, served.get()) : List.of());
+                parts.addAll(served.isPresent() ? rangesFor(part, served.get(), erases) : List.of());
             }
         }
         return parts;
@@ -221,7 +220,7 @@ public final class Linking {
     }
 
     /** A private match knows nothing of the people who came after it, so its range must then wait for the next. */
-    private List<Part> rangesFor(Part source, Publication served) throws IOException {
+    private List<Part> rangesFor(Part source, Publication served, boolean erases) throws IOException {
         List<Part> old = LinkedRange.allOf(served, source.dataset());
         if (old.isEmpty()) {
             return old;
@@ -236,6 +235,8 @@ public final class Linking {
             if (!link.isStale()
                     && (lent.matchedWith().isEmpty() || lent.matchedWith().equals(people))) {
                 fresh.addAll(made);
+            } else if (erases) {
+                made.forEach(part -> fresh.add(part.with(part.people().stale())));
             } else {
                 requireLawfulChange(made, served);
                 fresh.add(range.with(range.people().stale()));

@@ -30,7 +30,13 @@ public record People(int rowsPerPerson, Optional<Link> link) {
      * @param matchedWith names the partner's people at the time of a private match. Empty if the lender named every borrower
      * @param erasure see {@link LenderVersions}
      */
-    public record Lent(SiteId lender, DatasetName follows, DataVersion version, KeyDigest keys, String matchedWith, String erasure) {}
+    public record Lent(
+            SiteId lender,
+            DatasetName follows,
+            DataVersion version,
+            KeyDigest keys,
+            String matchedWith,
+            String erasure) {}
 
     /**
      * Of the two tables that a partner keeps for one lender: see {@link LinkedRange}.
@@ -129,7 +135,7 @@ public record People(int rowsPerPerson, Optional<Link> link) {
                         json.required("keys_high").asLong(),
                         json.required("keys_low").asLong()),
                 json.required("matched_with").asText(),
- json.path("erasure").asText());
+                json.path("erasure").asText());
         return new People(
                 rows,
                 Optional.of(new Link(
@@ -152,7 +158,7 @@ public record People(int rowsPerPerson, Optional<Link> link) {
                         .put("keys_low", own.lent.keys.low())
                         .put("matched_with", own.lent.matchedWith)
                         .put("erasure", own.lent.erasure)
-.put("is_list", own.isList)
+                        .put("is_list", own.isList)
                         .put("is_stale", own.isStale)
                         .put("rows_per_person_in_all", own.rowsPerPersonInAll)
                         .put("slot", own.slot))

@@ -20,13 +20,13 @@ final class Refresh {
     /** Of all columns together. Fewer than all can only understate how many have crossed an edge. */
     private static final int MOST_MOVES = 1 << 19;
 
-    private final Book before;
-    private final Book after;
+    private final BookTable before;
+    private final BookTable after;
     private final int[] common;
     private final long[] changed;
     private final long[] changedGaps;
 
-    private Refresh(Book before, Book after) {
+    private Refresh(BookTable before, BookTable after) {
         this.before = before;
         this.after = after;
         this.common = IntStream.range(0, after.fields().size())
@@ -41,8 +41,8 @@ final class Refresh {
      *
      * @param leastRows of those that hide it
      */
-    static Optional<RowHistory> historyOf(Book before, RowHistory earlier, Book after, int threshold, int leastRows)
-            throws IOException {
+    static Optional<RowHistory> historyOf(
+            BookTable before, RowHistory earlier, BookTable after, int threshold, int leastRows) throws IOException {
         Refresh refresh = new Refresh(before, after);
         boolean isOne = before.rows() == after.rows()
                 && refresh.countChanges()
@@ -53,8 +53,8 @@ final class Refresh {
 
     /** @return whether each row is still the same person's, and is a miss only if it was */
     private boolean countChanges() throws IOException {
-        try (Book.Rows old = before.rowsAs(after, after.allFields());
-                Book.Rows fresh = after.rowsAs(after, after.allFields())) {
+        try (BookTable.Rows old = before.rowsAs(after, after.allFields());
+                BookTable.Rows fresh = after.rowsAs(after, after.allFields())) {
             for (; old.hasRow() && fresh.hasRow(); old.skip(1), fresh.skip(1)) {
                 if (old.key() != fresh.key()
                         || (after.isRange() && old.person() != fresh.person())
@@ -81,8 +81,8 @@ final class Refresh {
         List<Long> hiding = new ArrayList<>();
         boolean allHide = true;
         long rows = 0;
-        try (Book.Rows old = before.rowsAs(after, after.allFields());
-                Book.Rows fresh = after.rowsAs(after, after.allFields())) {
+        try (BookTable.Rows old = before.rowsAs(after, after.allFields());
+                BookTable.Rows fresh = after.rowsAs(after, after.allFields())) {
             for (; old.hasRow() && fresh.hasRow(); old.skip(1), fresh.skip(1)) {
                 boolean hides = hasValue(fresh, common);
                 for (int at = 0; at < fields.length; at++) {
@@ -91,20 +91,28 @@ final class Refresh {
                     hides &= old.cell(fields[at]) != fresh.cell(fields[at]);
                 }
                 allHide &= hides || !hasValue(fresh, common);
-                if (hides && (!hasPast || earlier.isAmongNewest(fresh.position())) && rows++ % stride == 0 && hiding.size() < RowSample.MOST) {
+                if (hides
+                        && (!hasPast || earlier.isAmongNewest(fresh.position()))
+                        && rows++ % stride == 0
+                        && hiding.size() < RowSample.MOST) {
                     hiding.add(fresh.position());
                 }
             }
         }
         Map<String, Crossings.Span> edges = new HashMap<>(earlier.edges());
         for (int at = 0; at < fields.length; at++) {
-            edges.put(after.fields().get(fields[at]).column().name(), crossings.get(at).crossedBy(threshold));
+            edges.put(
+                    after.fields().get(fields[at]).column().name(),
+                    crossings.get(at).crossedBy(threshold));
         }
-        boolean areEnough = allHide ? IntStream.of(fields).allMatch(field -> changed[field] >= leastRows) : hiding.size() >= leastRows;
-        return Optional.of((allHide ? earlier : RowHistory.ofRewrite(hiding)).withEdges(edges)).filter(_ -> areEnough);
+        boolean areEnough = allHide
+                ? IntStream.of(fields).allMatch(field -> changed[field] >= leastRows)
+                : hiding.size() >= leastRows;
+        return Optional.of((allHide ? earlier : RowHistory.ofRewrite(hiding)).withEdges(edges))
+                .filter(_ -> areEnough);
     }
 
-    private static boolean hasValue(Book.Rows row, int[] fields) {
+    private static boolean hasValue(BookTable.Rows row, int[] fields) {
         for (int field : fields) {
             if (!Double.isNaN(row.cell(field))) {
                 return true;

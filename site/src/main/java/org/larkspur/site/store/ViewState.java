@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Freshness;
 import org.larkspur.algebra.catalog.Holding;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.store.Publication.Part;
 
@@ -57,13 +58,14 @@ record ViewState(DatasetName dataset, String column, Optional<Publication> versi
         return states;
     }
 
-    static Map<DatasetName, Freshness> datesOf(List<ViewState> states) {
+    static Map<DatasetName, Freshness> datesOf(List<ViewState> states, List<DataVersion> earlier) {
         Map<DatasetName, Map<String, LocalDate>> dates = new TreeMap<>();
-        states.forEach(state -> state.date()
-                .ifPresent(day -> dates.computeIfAbsent(state.dataset, _ -> new TreeMap<>())
-                        .putIfAbsent(state.column, day)));
+        for (ViewState state : states) {
+            Map<String, LocalDate> own = dates.computeIfAbsent(state.dataset, _ -> new TreeMap<>());
+            state.date().ifPresent(day -> own.putIfAbsent(state.column, day));
+        }
         Map<DatasetName, Freshness> all = new TreeMap<>();
-        dates.forEach((dataset, own) -> all.put(dataset, new Freshness(own)));
+        dates.forEach((dataset, own) -> all.put(dataset, new Freshness(own, earlier)));
         return all;
     }
 

@@ -2,7 +2,6 @@ package org.larkspur.site.store;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,7 +50,8 @@ public final class Borrowers {
                                 new DatasetName("loans"),
                                 version,
                                 new KeyDigest(0, all.length),
-                                matchedWith, ""),
+                                matchedWith,
+                                ""),
                         RowSource.of(BorrowerHash.CELLS, sink -> {
                             double[] cells = new double[BorrowerHash.CELLS];
                             for (int position = 0; position < all.length; position++) {
