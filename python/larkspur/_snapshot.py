@@ -45,6 +45,14 @@ def restarting(call: Callable[P, T]) -> Callable[P, T]:
     return restarted
 
 
+def _note(dates: Mapping[str, date | None]) -> None:
+    """Of a call whose jobs have different cohorts, the earliest counts."""
+    known = _AS_OF.get({})
+    for site, day in dates.items():
+        before = known.get(site, day)
+        known[site] = day and before and min(day, before)
+
+
 def _dated(call: Callable[[], T]) -> T:
     """A frame has the dates in `attrs`, as text, since pandas writes those as JSON. A model keeps those of its fit."""
     dates: dict[str, date | None] = {}
@@ -53,7 +61,7 @@ def _dated(call: Callable[[], T]) -> T:
         result: Any = call()
     finally:
         _AS_OF.reset(outer)
-    _AS_OF.get({}).update(dates)
+    _note(dates)
     if hasattr(result, "attrs"):
         result.attrs["as_of"] = {site: day and day.isoformat() for site, day in dates.items()}
     elif is_dataclass(result):
@@ -70,13 +78,16 @@ def _client_of(subject: Any) -> Any:
 class Snapshot:
     """The catalog as one call read it. The call's arguments take their columns, levels and sites from it.
 
-    So all of the call's jobs go through `run`, which gives out no result of any other version.
+    So all of the call's jobs go through `run`, which gives out no result of any other version. A cohort's may be an
+    earlier one that the catalog names, and that has the same columns.
     """
 
     def __init__(self, client: "Client") -> None:
         self.client = _able.answering(client)
         self.catalog = self.client.datasets()
         self._versions = _versions(self.catalog, self.catalog)
+        holdings = [held for dataset in self.catalog.values() for held in dataset.federation_map]
+        self._earlier = {(held.site, version) for held in holdings for version in held.earlier_versions}
 
     def select(self, dataset: str, where: str | None) -> Selection:
         return Selection(self.catalog, dataset, where, self._require_unknown, bool(self.client._choices))
@@ -100,11 +111,11 @@ class Snapshot:
             self._require_current(datasets)
             raise
         for site, version in result.versions.items():
-            if self._versions.get(site, version) != version:
+            if self._versions.get(site, version) != version and (site, version) not in self._earlier:
                 raise _published(site)
         if result.versions.keys() != _versions(self.catalog, datasets).keys():
             self._require_current(datasets)
-        _AS_OF.get({}).update(result.as_of)
+        _note(result.as_of)
         return result
 
     def _require_unknown(self, dataset: str) -> None:

@@ -18,8 +18,18 @@ class Holding:
     version: str | None
     least_lenders: int = 1
     """With how many, itself included, the site wants its rows pooled in a job that leaves some lender out."""
+    segments: Mapping[str, Sequence[float]] = field(default_factory=dict, hash=False, repr=False)
+    """By column, the cut points that the site declares. A date is in days since 1970, and text has none."""
     as_of: Mapping[str, date] = field(default_factory=dict, hash=False)
     """The date of the rows that answer a job without a cohort, under "all", and a cohort on each column of segments."""
+    earlier_versions: Sequence[str] = field(default=(), repr=False)
+    """Those that still answer some cohorts."""
+
+    @staticmethod
+    def from_reply(held: dict[str, Any]) -> "Holding":
+        place = held["site"], held["first_row"], held["rows"], held.get("version")
+        earlier = tuple(held.get("earlier_versions", ()))
+        return Holding(*place, held["least_lenders"], held.get("segments", {}), dates_in(held), earlier)
 
 
 @dataclass(frozen=True)
@@ -46,10 +56,7 @@ class Dataset:
 
     @staticmethod
     def from_reply(reply: dict[str, Any]) -> "Dataset":
-        holdings = [
-            Holding(held["site"], held["first_row"], held["rows"], held.get("version"), held["least_lenders"], dates_in(held))
-            for held in reply["federation_map"]
-        ]
+        holdings = [Holding.from_reply(held) for held in reply["federation_map"]]
         schema = {name: Column(name) for name in reply["columns"]}
         schema |= {c["name"]: Column(c["name"], c["kind"], tuple(c.get("levels", ()))) for c in reply.get("schema", [])}
         schema |= {name: Column(name, is_duration=True) for name in reply.get("durations", [])}

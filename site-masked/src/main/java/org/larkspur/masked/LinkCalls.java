@@ -127,13 +127,12 @@ final class LinkCalls implements AutoCloseable {
                                     .setVersion(served.getLast())
                                     .addAllEarlier(served.subList(0, served.size() - 1))
                                     .setErasure(terms.versions.erasure())
-.setIsPrivate(sharing == Sharing.PRIVATE)
+                                    .setIsPrivate(sharing == Sharing.PRIVATE)
                                     .setTerms(termsOfRanges(terms.policy)))
                             .build());
             LinkWire.Wants wants = session.hear(LinkWire.Wants.getDefaultInstance());
             for (LinkWire.Wants.Want want : wants.getWantsList()) {
-                String version =
-                        want.getEarlier().isEmpty() ? served.getLast() : want.getEarlier();
+                String version = want.getEarlier().isEmpty() ? served.getLast() : want.getEarlier();
                 if (!served.contains(version)) {
                     throw new IOException("it wants a version that was not offered");
                 }

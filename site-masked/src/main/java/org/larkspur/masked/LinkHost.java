@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.KeyDigest;
@@ -108,7 +107,7 @@ final class LinkHost implements AutoCloseable {
                 Stream.concat(offer.getEarlierList().stream(), Stream.of(offer.getVersion()))
                         .map(name -> new DataVersion(name).whole())
                         .toList(),
-offer.getErasure());
+                offer.getErasure());
     }
 
     private void serve(LinkSession lender, SitePolicy policy, LenderVersions versions, boolean isPrivate)
@@ -128,8 +127,7 @@ offer.getErasure());
                         && choice.getRows() <= MOST_ROWS)
                 .findAny()
                 .orElseThrow(() -> new IOException("it offered what was not asked for"));
-        DataVersion version =
-                want.getEarlier().isEmpty() ? versions.current() : new DataVersion(want.getEarlier());
+        DataVersion version = want.getEarlier().isEmpty() ? versions.current() : new DataVersion(want.getEarlier());
         DatasetName dataset = new DatasetName(choice.getDataset());
         Path files = linking.folder().lentBy(lender.peer(), dataset);
         boolean linked = true;
@@ -182,7 +180,7 @@ offer.getErasure());
                     version,
                     new KeyDigest(choice.getKeysHigh(), choice.getKeysLow()),
                     isPrivate ? tags.peopleOf(pin, dataset) : "",
- versions.erasure());
+                    versions.erasure());
             Path files = linking.folder().lentBy(lender.peer(), dataset);
             list = new RowFile(files.resolve(Sha256.hex(lent + " " + choice.getRows())), BorrowerHash.CELLS);
             OrphanedFiles.delete(files, Set.of(list.path()));

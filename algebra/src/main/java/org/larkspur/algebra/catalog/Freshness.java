@@ -2,22 +2,30 @@ package org.larkspur.algebra.catalog;
 
 import java.time.LocalDate;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.larkspur.algebra.id.DataVersion;
 
 /**
  * The days as of which one site answers about one dataset, as its owner has stated them.
  *
  * @param byView under {@link #ALL}, the day of the version that this goes with. Under the name of a column of segments, the day of the
  *     version that answers a cohort on that column. An undated version has no entry
+ * @param earlier the versions before this one that still answer some cohorts
  */
-public record Freshness(Map<String, LocalDate> byView) {
+public record Freshness(Map<String, LocalDate> byView, List<DataVersion> earlier) {
     public static final String ALL = "all";
     public static final Freshness UNDATED = new Freshness(Map.of());
 
     public Freshness {
         byView = Collections.unmodifiableMap(new TreeMap<>(byView));
+        earlier = List.copyOf(earlier);
+    }
+
+    public Freshness(Map<String, LocalDate> byView) {
+        this(byView, List.of());
     }
 
     public Optional<LocalDate> asOf() {

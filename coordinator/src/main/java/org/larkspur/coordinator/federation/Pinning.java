@@ -10,8 +10,10 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
@@ -29,6 +31,7 @@ final class Pinning {
     private final Wire.Open request;
     private final Map<SiteId, Set<Lineage>> valuesHeld = new TreeMap<>();
     private final Set<SiteId> leftOut = new TreeSet<>();
+    private final Map<String, String> lendersVersions = new TreeMap<>();
     private long stepsSeen;
 
     Pinning(Hub hub, RoundTrips trips, Submission submission, Set<DatasetName> datasets) {
@@ -70,6 +73,7 @@ final class Pinning {
                 .filter(member -> submission.includes(member.site()) && !asked.contains(member.site()))
                 .map(member -> member.inquire(trips.term()))
                 .toArray(CompletableFuture[]::new));
+        pinLendersFirst(asked);
         SortedMap<SiteId, Announcement> pinned = pin(asked, Map.of());
         try {
             othersHeard.get();
@@ -87,6 +91,26 @@ final class Pinning {
         SortedMap<SiteId, Announcement> pinned = pinAgain(from.versions());
         trips.continueFrom(from.traffic(), stepsSeen);
         return pinned;
+    }
+
+    /** A lender may answer this job from an earlier version, and a partner must then know which before it pins its ranges. */
+    private void pinLendersFirst(Set<SiteId> asked) throws InterruptedException {
+        Set<SiteId> lenders = new TreeSet<>(asked);
+        lenders.removeIf(site -> holdingsAt(site).anyMatch(Holding::isLinked));
+        if (lenders.size() < asked.size()
+                && lenders.stream()
+                        .flatMap(this::holdingsAt)
+                        .anyMatch(own -> !own.freshness().earlier().isEmpty())) {
+            pin(lenders, Map.of())
+                    .forEach((site, pinned) ->
+                            lendersVersions.put(site.name(), pinned.version().name()));
+        }
+    }
+
+    private Stream<Holding> holdingsAt(SiteId site) {
+        return hub.member(site).announcement().stream()
+                .flatMap(told -> told.holdings().stream())
+                .filter(holding -> datasets.contains(holding.dataset()));
     }
 
     /** What each site said that it keeps for the attempt. */
@@ -155,6 +179,8 @@ final class Pinning {
                             SiteReply.CopyLost _ -> throw RoundTripFailures.misbehaved(site);
                 }
             });
+            // The job is about to act on what these sites have announced, and may show it in an error.
+            hub.awaitCatalogOf(sites, trips);
         }
         return pinned;
     }
@@ -184,6 +210,9 @@ final class Pinning {
     /** @param resumed null unless the attempt has a version at the site already */
     private ByteString message(Wire.Open open, SiteId site, Wire.Stamp stamp, DataVersion resumed) {
         Wire.Open.Builder own = open.toBuilder();
+        if (!lendersVersions.containsKey(site.name())) {
+            own.putAllPinnedVersions(lendersVersions);
+        }
         hub.holders().newsFor(hub.member(site)).ifPresent(own::setHolders);
         return Wire.ToSite.newBuilder()
                 .setOpen(own.setTerm(trips.termAt(site))

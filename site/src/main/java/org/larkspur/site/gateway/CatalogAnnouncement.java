@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.larkspur.algebra.catalog.CohortTerms;
 import org.larkspur.algebra.catalog.Freshness;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.LinkTerms;
@@ -17,6 +18,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.protocol.codec.Announcement;
 import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.site.boundary.LogHead;
+import org.larkspur.site.policy.CutPoints;
 import org.larkspur.site.policy.LenderCount;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.Snapshot;
@@ -29,7 +31,7 @@ record CatalogAnnouncement(
         List<Withheld> withheld,
         Optional<MaskedTerms> masked,
         boolean needsApprovals,
-        int leastLenders,
+        CohortTerms cohorts,
         LinkTerms links,
         Map<DatasetName, Freshness> dates) {
     static CatalogAnnouncement of(
@@ -56,19 +58,18 @@ record CatalogAnnouncement(
                 withheld,
                 masked,
                 policy.needsApprovals(),
-                LenderCount.least(policy),
+                new CohortTerms(LenderCount.least(policy), CutPoints.declaredFor(holdings, policy)),
                 links,
                 dates);
     }
 
     /** Without the holdings, which may be large, and follow from the rest. */
     CatalogAnnouncement outline() {
-        return new CatalogAnnouncement(
-                version, List.of(), withheld, masked, needsApprovals, leastLenders, links, dates);
+        return new CatalogAnnouncement(version, List.of(), withheld, masked, needsApprovals, cohorts, links, dates);
     }
 
     Announcement announced(LogHead head, PublicationState publication) {
         return new Announcement(
-                version, holdings, withheld, head.seq(), masked, needsApprovals, leastLenders, publication, links);
+                version, holdings, withheld, head.seq(), masked, needsApprovals, cohorts, publication, links);
     }
 }

@@ -2,7 +2,6 @@ package org.larkspur.site.migration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.larkspur.site.store.Covers;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -26,6 +25,7 @@ import org.larkspur.ingest.SchemaFile;
 import org.larkspur.ingest.SourceFiles;
 import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.site.store.Covers;
 import org.larkspur.site.store.Fingerprints;
 import org.larkspur.site.store.People;
 import org.larkspur.site.store.Publication;
@@ -250,7 +250,9 @@ final class TablesIntoSegments {
                     entry.part().currencies(),
                     entry.name(),
                     "",
-                    People.UNCOUNTED, "", Covers.NONE));
+                    People.UNCOUNTED,
+                    "",
+                    Covers.NONE));
         }
         return parts;
     }

@@ -62,7 +62,8 @@ record LinkedRange(StoreSettings settings, TableDirectory directory, TableImport
                 "",
                 part.history(),
                 people,
-                "");
+                "",
+                part.covers());
     }
 
     /** Those of a table's columns that came from its owner's file, and that a job can read. */

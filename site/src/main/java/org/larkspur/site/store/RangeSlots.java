@@ -84,8 +84,8 @@ record RangeSlots(List<Part> parts) {
     }
 
     private Optional<People.Link> rangeFor(DataVersion version, LenderVersions versions) {
-        return links().filter(link ->
-                        link.lent().version().equals(version) && (link.slot() == 0 || !versions.current().equals(version)))
+        return links().filter(link -> link.lent().version().equals(version)
+                        && (link.slot() == 0 || !versions.current().equals(version)))
                 .findAny();
     }
 

@@ -1,10 +1,17 @@
 package org.larkspur.site.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -15,14 +22,24 @@ import java.util.stream.Stream;
  * @param isRewritten whether a version has done more than add at the end. Nothing says where it dropped or changed rows, so every sum
  *     must hide those among enough {@link Changes}
  * @param arrivals rows that were new in the last such version, in order, or a sample of them
+ * @param edges for each column that has had a {@link Refresh}, those that its bins may have
  */
-public record RowHistory(List<Long> batches, boolean isRewritten, List<Long> arrivals) {
+public record RowHistory(
+        List<Long> batches, boolean isRewritten, List<Long> arrivals, Map<String, Crossings.Span> edges) {
     /** Of a table that was published before its site kept this record. */
     static final RowHistory UNRECORDED = new RowHistory(List.of(), false, List.of());
 
     public static final RowHistory FIRST = new RowHistory(List.of(0L), false, List.of());
 
     private static final String NO_ARRIVALS = "none";
+
+    public RowHistory(List<Long> batches, boolean isRewritten, List<Long> arrivals) {
+        this(batches, isRewritten, arrivals, Map.of());
+    }
+
+    RowHistory withEdges(Map<String, Crossings.Span> allowed) {
+        return new RowHistory(batches, isRewritten, arrivals, Collections.unmodifiableMap(new TreeMap<>(allowed)));
+    }
 
     static RowHistory ofRewrite(List<Long> arrivals) {
         return new RowHistory(List.of(0L), true, arrivals);
@@ -63,22 +80,37 @@ public record RowHistory(List<Long> batches, boolean isRewritten, List<Long> arr
                         .sorted()
                         .toList(),
                 isRewritten,
-                arrivals);
+                arrivals,
+                edges);
     }
 
-    /** Runs of rows, as in {@code 0 5200; 17 4900-5199}. */
+    /** Runs of rows, as in {@code 0 5200; 17 4900-5199}, and then each column's edges. */
     String text() {
         return batches.isEmpty()
                 ? ""
-                : runsOf(batches) + "; " + (isRewritten && arrivals.isEmpty() ? NO_ARRIVALS : runsOf(arrivals));
+                : runsOf(batches) + "; " + (isRewritten && arrivals.isEmpty() ? NO_ARRIVALS : runsOf(arrivals))
+                        + edges.entrySet().stream()
+                                .map(own -> "; %s %s %s"
+                                        .formatted(
+                                                URLEncoder.encode(own.getKey(), UTF_8),
+                                                own.getValue().from(),
+                                                own.getValue().to()))
+                                .collect(Collectors.joining());
     }
 
     static RowHistory parse(String text) {
         if (text.isEmpty()) {
             return UNRECORDED;
         }
-        String[] lists = text.split("; ", 2);
-        return new RowHistory(rowsOf(lists[0]), !lists[1].isEmpty(), rowsOf(lists[1].replace(NO_ARRIVALS, "")));
+        String[] lists = text.split("; ", -1);
+        Map<String, Crossings.Span> edges = Stream.of(lists)
+                .skip(2)
+                .map(own -> own.split(" ", 3))
+                .collect(Collectors.toMap(
+                        own -> URLDecoder.decode(own[0], UTF_8),
+                        own -> new Crossings.Span(Double.parseDouble(own[1]), Double.parseDouble(own[2]))));
+        return new RowHistory(rowsOf(lists[0]), !lists[1].isEmpty(), rowsOf(lists[1].replace(NO_ARRIVALS, "")))
+                .withEdges(edges);
     }
 
     private static String runsOf(List<Long> rows) {

@@ -53,7 +53,7 @@ record ServingRule(
     Ruling judge(Publication next, Otherwise otherwise) throws IOException {
         boolean erases = otherwise == Otherwise.CLOSES;
         Map<DatasetName, Part> recorded = new HashMap<>();
-        next.parts().forEach(part -> recorded.put(part.dataset(), part.with(RowHistory.FIRST)));
+        next.parts().forEach(part -> recorded.put(part.dataset(), hasMoved(part) ? part : part.with(RowHistory.FIRST)));
         Map<BookChange, Optional<String>> changes = new LinkedHashMap<>();
         for (List<Part> parts : booksOf(next)) {
             List<DatasetName> datasets = parts.stream().map(Part::dataset).toList();
@@ -62,7 +62,10 @@ record ServingRule(
             Optional<String> narrow = tooFewForColumns(parts.getFirst(), next);
             boolean isSame = parts.stream()
                     .allMatch(part -> part.table().equals(servedAs(part).table()));
-            if (!settings.needsApprovals().getAsBoolean()) {
+            Optional<RowHistory> refresh = isSame || erases ? Optional.empty() : refreshOf(parts, before, after, next);
+            if (refresh.isPresent()) {
+                parts.forEach(part -> recorded.put(part.dataset(), part.with(refresh.get())));
+            } else if (!settings.needsApprovals().getAsBoolean()) {
                 for (Part part : parts) {
                     recorded.put(part.dataset(), part.with(historyAtOnce(part, after.beginsWith(before), erases)));
                 }
@@ -96,6 +99,27 @@ record ServingRule(
                 Optional.empty());
     }
 
+    /** A range that has gone to another of its {@link RangeSlots} is what it was. */
+    private boolean hasMoved(Part part) {
+        return part.people().link().filter(link -> link.slot() > 0).isPresent()
+                && !part.history().isEmpty();
+    }
+
+    private Optional<RowHistory> refreshOf(List<Part> parts, BookTable before, BookTable after, Publication next)
+            throws IOException {
+        Part part = parts.getFirst();
+        if (!settings.needsApprovals().getAsBoolean()
+                || !isPartner(next)
+                || parts.size() > 1
+                || servedAs(part).isClosed()) {
+            return Optional.empty();
+        }
+        int people = Integer.highestOneBit(2 * part.people().rowsPerPerson() - 1);
+        int threshold = settings.threshold().getAsInt() * people;
+        return Refresh.historyOf(
+                before, historyOf(servedAs(part), Changes.WHOLE, last()), after, threshold, leastPart(part, next));
+    }
+
     private static String namesOf(List<DatasetName> datasets) {
         return datasets.stream().map(dataset -> "'" + dataset + "'").collect(Collectors.joining(" with "));
     }
@@ -106,6 +130,7 @@ record ServingRule(
         for (Part part : next.parts()) {
             if (!versions.publications().isEmpty()
                     && last().part(part.dataset()).isPresent()
+                    && !hasMoved(part)
                     && !part.people().isList()) {
                 SegmentedTable after = directory.table(part.table());
                 SegmentedTable before = directory.table(servedAs(part).table());

@@ -2,6 +2,7 @@ package org.larkspur.site.store;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
+import org.larkspur.ingest.SchemaFile;
 import org.larkspur.ingest.SourceFiles;
 import org.larkspur.ingest.StrayFiles;
 import org.larkspur.protocol.codec.NumberedVersion;
@@ -280,6 +282,22 @@ public final class SiteStore implements AutoCloseable {
                 archive.fingerprints(segments), firstRow, rows, new KeyTally(settings.keyDigestSecret()));
     }
 
+    /** Those that a pinned version's schema declares. */
+    public Map<String, Double> fillsOf(DataVersion version, DatasetName dataset) {
+        Optional<Part> part = versions.publications().stream()
+                .filter(publication -> publication.version().equals(version.whole()))
+                .flatMap(publication -> publication.part(dataset).stream())
+                .findAny();
+        try {
+            return part.isEmpty()
+                    ? Map.of()
+                    : SchemaFile.read(archive.schema(part.get().schema()), SchemaFile.NONE)
+                            .fills();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** A restart forgets the pins, so old versions are kept for a while. This says that all the pins are back. */
     public void endGrace() {
         versions.endGrace();
@@ -315,7 +333,10 @@ public final class SiteStore implements AutoCloseable {
         if (current.version().equals(version.whole())
                 && held.getLast().version().equals(version.whole())) {
             return ViewState.datesOf(
-                    ViewState.allOf(held, Optional.empty(), settings.declared().get(), current.holdings()));
+                    ViewState.allOf(held, Optional.empty(), settings.declared().get(), current.holdings()),
+                    versions.inService().stream()
+                            .filter(own -> !own.equals(current.version()))
+                            .toList());
         }
         return held.stream()
                 .filter(own -> own.version().equals(version.whole()))
@@ -517,7 +538,7 @@ public final class SiteStore implements AutoCloseable {
             Publisher.Ready ready = new Publisher(settings, directory, archive, restorer, importer)
                     .prepare(
                             versions,
-                            linking.completed(delivery.to(this)),
+                            linking.completed(delivery.to(this), erases),
                             missed.get().map(NumberedVersion::version),
                             drops,
                             erases);
@@ -540,6 +561,7 @@ public final class SiteStore implements AutoCloseable {
             if (ready.lack().isPresent()) {
                 recorder.hold(next, ready.lack().get());
             } else if (erases) {
+                linking.noteErasure();
                 recorder.commitAlone(next);
                 erasure.accept(versions::forgetAllButCurrent);
             } else {

@@ -48,7 +48,8 @@ final class Turnover {
      * @param earlier the history of the earlier version
      * @param wasServed if not, the rows that were new in it are new still
      */
-    Turnover(BookTable before, RowHistory earlier, boolean wasServed, BookGroups groups, int threshold) throws IOException {
+    Turnover(BookTable before, RowHistory earlier, boolean wasServed, BookGroups groups, int threshold)
+            throws IOException {
         this.before = before;
         this.after = groups.book();
         this.groups = groups;
