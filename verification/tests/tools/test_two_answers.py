@@ -45,5 +45,5 @@ def test_no_version_only_drops_rows(cluster, tmp_path):
     before = running_totals(cluster)
     BOOK[6060:].to_csv(tmp_path / "loans.csv", index_label="key")
 
-    assert "TOO_FEW_ROWS" in cluster.command("publish", "--allow-dropped-rows", "south", tmp_path, check=False).stderr
+    assert "whole book: still serving" in cluster.command("publish", "--allow-dropped-rows", "south", tmp_path).stdout
     assert not in_each_bin(before, running_totals(cluster)).any()

@@ -160,8 +160,8 @@ public enum Refusal implements Answer {
             "Use fewer folds, or no segments. Test a cut point with < or >=, since any other test makes a part of the rows that lie on it. Or ask the site's owner, whose log names the part, for fewer or coarser 'segments', with rare levels pooled and rare gaps filled."),
     SMALL_BATCH(
             ErrorCode.POLICY_DENIED,
-            "the site's latest batches have too few new rows, in all or in one of its segments or folds",
-            "Use fewer folds, or no segments. Or ask the site's owner, whose log names the batch, to append more rows."),
+            "too few of the site's rows have changed with its latest publication or erasure, in all or in one of its segments or folds",
+            "Use fewer folds, or no segments. It passes once enough further loans have come or gone: the site tells its owner how many."),
     UNDECLARED_COLUMN(
             ErrorCode.POLICY_DENIED,
             "a derived column or label is not one that the site's policy admits",

@@ -57,10 +57,7 @@ final class Certification {
         this.classes = subject.classes();
         this.threshold = subject.rules().threshold();
         this.grid = histogram.grid();
-        this.layers = Layer.allOf(
-                histogram,
-                subject.division().parts().foldCombinations(),
-                subject.division().rewrites().size());
+        this.layers = Layer.allOf(histogram, subject);
         this.total = Counts.of(histogram, _ -> true);
         this.cuts = new Cuts(layers, total.rows(), subject.rules());
     }

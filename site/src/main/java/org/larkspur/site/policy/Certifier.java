@@ -141,7 +141,7 @@ final class Certifier {
         List<Histogram> own = IntStream.range(0, subjects.size())
                 .mapToObj(survey::histogramOf)
                 .toList();
-        return subjects.getFirst().division().rewrites().isEmpty()
+        return subjects.getFirst().division().changes().isEmpty()
                 ? CompletableFuture.completedFuture(own)
                 : checks.run(
                         workspace -> IntStream.range(0, own.size())

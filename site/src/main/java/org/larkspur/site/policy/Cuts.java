@@ -91,7 +91,7 @@ final class Cuts {
         int cells = rows.grid().cells();
         int most = layers.stream()
                 .flatMapToInt(layer -> classes.stream()
-                        .mapToInt(ofClass -> layer.exposesChanges(0, cells, ofClass)
+                        .mapToInt(ofClass -> layer.exposesChanges(0, cells, ofClass, rules.threshold()) || layer.hidesNoneOf(ofClass)
                                 ? 1
                                 : own.mostBins(ofClass.apply(layer.newer()).in(0, cells), widths)))
                 .min()
@@ -104,8 +104,8 @@ final class Cuts {
     private boolean isBin(int from, int to, OutcomeRules own) {
         return layers.stream()
                 .allMatch(layer -> own.allowsBin(countIn(from, to, layer.newer()))
-                        && !layer.exposesChanges(from, to, counts -> counts.ones(Outcome.EVENTS))
-                        && !layer.exposesChanges(from, to, counts -> counts.ones(Outcome.NON_EVENTS)));
+                        && !layer.exposesChanges(from, to, counts -> counts.ones(Outcome.EVENTS), rules.threshold())
+                        && !layer.exposesChanges(from, to, counts -> counts.ones(Outcome.NON_EVENTS), rules.threshold()));
     }
 
     private static OutcomeRules.Count countIn(int from, int to, Counts counts) {

@@ -27,7 +27,7 @@ import org.larkspur.site.survey.GroupSurvey;
  * @param cohort the sum's own parts
  * @param end where the last batch that has rows of the cohort ends. The sum is judged as it was in that version
  * @param batches the first row that is new since each earlier version
- * @param rewrites of those of its datasets in which a version has dropped, changed or moved rows
+ * @param changes of those of its datasets in which a version has dropped, changed or moved rows
  */
 record Division(
         Snapshot snapshot,
@@ -37,7 +37,7 @@ record Division(
         SummedSet cohort,
         long end,
         NavigableSet<Long> batches,
-        List<Changes> rewrites) {
+        List<Changes> changes) {
     private static final int RECIPES_AT_ONCE = 128;
     private static final long BYTES_AT_ONCE = 6L << 20;
 
@@ -55,12 +55,12 @@ record Division(
         void narrow(PairCounts counts);
 
         /** Whether the rows that have left or matured with that rewrite could still matter to it. */
-        default boolean wantsMoved(int rewrite) {
+        default boolean wantsMoved(Changes rewrite) {
             return false;
         }
 
         /** They come before the table's own. */
-        default void addMoved(int rewrite, MovedRows.Block block) {}
+        default void addMoved(Changes rewrite, MovedRows.Block block) {}
 
         /** Adds a run of one block's rows. */
         void add(BlockValues block, int[] partOf, long firstRow, int from, int to);
@@ -85,7 +85,7 @@ record Division(
                 parts.asRecipe(),
                 (int) parts.mostHeld(snapshot),
                 firstRows,
-                rewrites.stream().map(Changes::history).toList(),
+                rewrites().all().stream().map(Changes::history).toList(),
                 end);
     }
 
@@ -95,11 +95,15 @@ record Division(
     }
 
     boolean hasEarlierVersions() {
-        return !batches.isEmpty() || !rewrites.isEmpty();
+        return !batches.isEmpty() || !changes.isEmpty();
+    }
+
+    Rewrites rewrites() {
+        return new Rewrites(this);
     }
 
     Division ofAllParts() {
-        return new Division(snapshot, table, parts, withAllSegments, SummedSet.ALL, end, batches, rewrites);
+        return new Division(snapshot, table, parts, withAllSegments, SummedSet.ALL, end, batches, changes);
     }
 
     /** Only the parts and the batches. */
@@ -108,8 +112,7 @@ record Division(
     }
 
     Division endingAt(long row) {
-        return new Division(
-                snapshot, table, parts, withAllSegments, cohort, row, batches.headSet(row, false), rewrites);
+        return new Division(snapshot, table, parts, withAllSegments, cohort, row, batches.headSet(row, false), changes);
     }
 
     /** Reads back to the cohort's last row, and gives the end of its batch. */
@@ -144,14 +147,14 @@ record Division(
                         cohort,
                         end,
                         batches,
-                        rewrites));
+                        changes));
     }
 
     Lineage lineage() {
         return cohort.nameWithin(Lineage.of("division")
                 .add(parts.lineage())
                 .add(withAllSegments.lineage())
-                .add(end + " " + batches + " " + rewrites)
+                .add(end + " " + batches + " " + changes)
                 .build());
     }
 
@@ -186,7 +189,7 @@ record Division(
         if (open.isEmpty()) {
             return;
         }
-        IntStream.range(0, rewrites.size()).forEach(rewrite -> addMoved(rewrite, open, workspace));
+        rewrites().all().forEach(rewrite -> addMoved(rewrite, open, workspace));
         Optional<PairCounts> counts = Optional.empty();
         try (ColumnReader reader = new ColumnReader(workspace)) {
             for (int index = (int) ((end - 1) / Table.BLOCK_ROWS); !open.isEmpty(); index--) {
@@ -203,14 +206,15 @@ record Division(
         }
     }
 
-    private void addMoved(int rewrite, List<Tally> tallies, Workspace workspace) {
+    private void addMoved(Changes rewrite, List<Tally> tallies, Workspace workspace) {
         Function<List<Tally>, List<RowExpr>> recipesOf =
                 some -> Stream.concat(parts.recipes().stream(), some.stream().flatMap(Tally::recipes))
                         .toList();
         List<Tally> open = new ArrayList<>(tallies);
-        open.removeIf(tally -> !MovedRows.canEvaluate(rewrites.get(rewrite), recipesOf.apply(List.of(tally))));
+        open.removeIf(tally -> !MovedRows.canEvaluate(rewrite, recipesOf.apply(List.of(tally))));
         MovedRows.read(
-                rewrites.get(rewrite),
+                rewrite,
+                rewrites().isOfFlags(rewrite),
                 () -> {
                     open.removeIf(tally -> !tally.wantsMoved(rewrite));
                     return Optional.of(open).filter(some -> !some.isEmpty()).map(recipesOf);

@@ -102,7 +102,9 @@ final class Divisions {
                 .filter(row -> row > 0)
                 .collect(Collectors.toCollection(TreeSet::new));
         List<Changes> rewrites = changes.stream()
-                .filter(some -> some.history().isRewritten() || !some.isServed())
+                .filter(some -> some.history().isRewritten()
+                        || !some.isServed()
+                        || some.later().isPresent())
                 .toList();
         Parts all = own.starts().isEmpty() ? own : own.and(allSegments.computeIfAbsent(base, segments::allBeside));
         SummedSet taken = SummedSet.where(cohort.stream()
@@ -143,7 +145,7 @@ final class Divisions {
 
     /** If its view is not answered from this version, or one of its parts is too small for any sum. */
     Optional<Refusal> objectionTo(Division division) {
-        if (!division.rewrites().stream().allMatch(Changes::isServed)) {
+        if (!division.changes().stream().allMatch(Changes::isServed)) {
             return Optional.of(Refusal.SMALL_BATCH);
         }
         return censusOf(division)

@@ -52,7 +52,7 @@ record GroupedVariable(
         return Lineage.of("survey")
                 .add(division.snapshot().version().name())
                 .add(division.parts().lineage())
-                .add(division.end() + " " + division.batches() + " " + division.rewrites())
+                .add(division.end() + " " + division.batches() + " " + division.changes())
                 .add(rows.lineage())
                 .add(rules + " " + isGuarded)
                 .add(classes.lineage())

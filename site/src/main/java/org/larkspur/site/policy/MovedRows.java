@@ -33,12 +33,22 @@ final class MovedRows {
                 .isPresent();
     }
 
-    /** @param recipes are asked for before each block. It stops once there are none */
+    /**
+     * @param isOfFlags if nothing else has changed, a row also counts in the sets that it has left
+     * @param recipes are asked for before each block. It stops once there are none
+     */
     static void read(
-            Changes changes, Supplier<Optional<List<RowExpr>>> recipes, Workspace workspace, Consumer<Block> action) {
+            Changes changes,
+            boolean isOfFlags,
+            Supplier<Optional<List<RowExpr>>> recipes,
+            Workspace workspace,
+            Consumer<Block> action) {
         try (ColumnReader reader = new ColumnReader(workspace)) {
             changes.left().ifPresent(left -> read(left, Optional.empty(), reader, recipes, action));
             changes.matured().ifPresent(own -> read(own.after(), Optional.of(own.before()), reader, recipes, action));
+            changes.matured()
+                    .filter(_ -> isOfFlags)
+                    .ifPresent(own -> read(own.before(), Optional.of(own.after()), reader, recipes, action));
         }
     }
 
@@ -71,12 +81,18 @@ final class MovedRows {
         List<RowExpr> recipes = new ArrayList<>(flags);
         recipes.add(subject.variable());
         recipes.addAll(division.parts().recipes());
-        Map<Stratum, long[]> counts = new HashMap<>(histogram.counts());
-        for (int at = 0; at < division.rewrites().size(); at++) {
-            int hides = 1 << at;
-            if (canEvaluate(division.rewrites().get(at), recipes)) {
+        Rewrites rewrites = division.rewrites();
+        Map<Stratum, long[]> counts = new HashMap<>();
+        histogram
+                .counts()
+                .forEach(
+                        (stratum, own) -> counts.put(rewrites.spare(stratum.part()) ? stratum.spared() : stratum, own));
+        for (Changes rewrite : rewrites.all()) {
+            int hides = 1 << rewrites.all().indexOf(rewrite);
+            if (canEvaluate(rewrite, recipes)) {
                 read(
-                        division.rewrites().get(at),
+                        rewrite,
+                        rewrites.isOfFlags(rewrite),
                         () -> Optional.of(recipes),
                         workspace,
                         block -> count(block, subject, flags, histogram.grid(), hides, counts));
@@ -99,13 +115,13 @@ final class MovedRows {
             boolean isNewHere =
                     block.before.isEmpty() || parts[row] != partsBefore[row] || cell != grid.cellOf(valuesBefore[row]);
             long[] ones = all.computeIfAbsent(
-                    new Stratum(parts[row], Stratum.MOVED, hides), _ -> new long[(1 + flags.size()) * grid.cells()]);
+                    new Stratum(parts[row], block.before.isEmpty() ? Stratum.LEFT : Stratum.MOVED, hides), _ -> new long[(1 + flags.size()) * grid.cells()]);
             long[] zeros = all.computeIfAbsent(
                     new Stratum(parts[row], Stratum.MOVED_ZEROS, hides), _ -> new long[ones.length]);
             ones[cell] += isNewHere ? 1 : 0;
             for (int flag = 0; flag < flags.size(); flag++) {
                 boolean isMarked = marks.get(flag)[row] != 0;
-                if (isNewHere || isMarked != (marksBefore.get(flag)[row] != 0)) {
+                if (block.before.isEmpty() ? isMarked : isNewHere || isMarked != (marksBefore.get(flag)[row] != 0)) {
                     (isMarked ? ones : zeros)[(1 + flag) * grid.cells() + cell]++;
                 }
             }

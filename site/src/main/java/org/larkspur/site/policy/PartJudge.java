@@ -346,7 +346,7 @@ final class PartJudge {
                 && set.recipes().anyMatch(recipe -> StoredColumn.of(recipe).isEmpty());
         if (isAmountInBin
                 || division.isLinked()
-                || !division.rewrites().isEmpty()
+                || !division.changes().isEmpty()
                 || !division.parts().equals(Parts.ONE)) {
             return 0;
         }

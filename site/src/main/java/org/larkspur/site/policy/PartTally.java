@@ -21,6 +21,8 @@ import org.larkspur.site.store.Table;
 final class PartTally implements Division.Tally {
     private final SummedSet set;
     private final Division division;
+    private final Rewrites ofDivision;
+    private final Rewrites.Binding binding;
     private final List<Changes> rewrites;
     private final PartRules rules;
     private final long lowestRow;
@@ -49,7 +51,9 @@ final class PartTally implements Division.Tally {
     /** @param lowestRow the rows before it are not counted */
     PartTally(SummedSet set, Division division, PartRules rules, long lowestRow) {
         this.division = division;
-        this.rewrites = division.rewrites();
+        this.ofDivision = division.rewrites();
+        this.binding = ofDivision.of(set.recipes());
+        this.rewrites = binding.rewrites();
         this.set = set;
         this.rules = rules;
         this.lowestRow = lowestRow;
@@ -186,13 +190,16 @@ final class PartTally implements Division.Tally {
     }
 
     @Override
-    public boolean wantsMoved(int rewrite) {
-        return hiding.values().stream().filter(count -> count.isHidden(rewrite)).count()
-                < division.parts().mostHeld(division.snapshot());
+    public boolean wantsMoved(Changes rewrite) {
+        return rewrites.contains(rewrite)
+                && hiding.values().stream()
+                                .filter(count -> count.isHidden(rewrites.indexOf(rewrite)))
+                                .count()
+                        < division.parts().mostHeld(division.snapshot());
     }
 
     @Override
-    public void addMoved(int rewrite, MovedRows.Block block) {
+    public void addMoved(Changes rewrite, MovedRows.Block block) {
         int[] partOf = block.rows().partsAmong(division.parts());
         double[] summed = set.summed().map(block.rows()::cellsOf).orElse(new double[partOf.length]);
         BitSet members = block.rows().membersOf(set);
@@ -205,7 +212,7 @@ final class PartTally implements Division.Tally {
         });
         members.stream()
                 .filter(row -> !Double.isNaN(summed[row]))
-                .forEach(row -> hidingIn(partOf[row]).addHiding(rewrite, summed[row]));
+                .forEach(row -> hidingIn(partOf[row]).addHiding(rewrites.indexOf(rewrite), summed[row]));
     }
 
     @Override
@@ -232,13 +239,13 @@ final class PartTally implements Division.Tally {
             if (summed == null || !Double.isNaN(summed[row])) {
                 PartRules.Count count = counts.computeIfAbsent(
                         partOf[row],
-                        part -> rewrites.isEmpty()
+                        part -> rewrites.isEmpty() || ofDivision.spare(part)
                                 ? rules.newCount(set.term(), 0)
                                 : hidingIn(part).withoutRows());
                 count.add(summed == null ? 0 : summed[row], misses.get(row));
                 for (int i = 0; i < rewrites.size(); i++) {
                     if (!misses.get(row) && rewrites.get(i).history().hidesChanges(firstRow + row)) {
-                        count.addHiding(i, summed == null ? 0 : summed[row]);
+                        hidingIn(partOf[row]).addHiding(i, summed == null ? 0 : summed[row]);
                     }
                 }
                 boolean isUnlikeOthers =
@@ -270,6 +277,8 @@ final class PartTally implements Division.Tally {
         if (!meetsCohort) {
             // The version before these rows had the same sum, and its other answers could be subtracted from this one.
             forgetRows();
+            return;
+        } else if (!binding.judges(firstRow)) {
             return;
         }
         thin = thin.or(() -> counts.keySet().stream()

@@ -21,6 +21,7 @@ import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.site.store.Changes;
 import org.larkspur.site.store.Snapshot;
 
 /**
@@ -154,6 +155,11 @@ record Parts(SortedMap<StoredColumn, List<Double>> starts, List<RowExpr> folds) 
                 + coarser.starts.keySet().stream()
                         .mapToInt(column -> segmentOf(part, column) * coarser.strideOf(column))
                         .sum();
+    }
+
+    /** Its values of the first column. */
+    Changes.Span spanOf(int part) {
+        return Changes.Span.of(segmentOf(part, starts.firstKey()), starts.get(starts.firstKey()));
     }
 
     private int segmentOf(int part, StoredColumn column) {

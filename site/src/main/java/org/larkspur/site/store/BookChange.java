@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +68,7 @@ final class BookChange {
         if (keepsItsRows() || whole.turnover.kind() == Kind.ALL_NEW) {
             return Optional.empty();
         }
-        Optional<String> unmet = needs.unmetIn(0, whole.turnover, keepsClasses && !erases);
+        Optional<String> unmet = unmetIn(0, whole, List.of());
         return unmet.isPresent() || !keepsClasses ? unmet : shortCoverOf(WHOLE_BOOK);
     }
 
@@ -119,19 +120,73 @@ final class BookChange {
             Publication from = versionOf(name).orElse(site.last());
             step = from.equals(site.last()) ? whole : from.equals(step.from) ? step : stepFrom(from, name);
             served.add(served.size() - 1, view);
-            Optional<String> lack = needs.unmetIn(view, step.turnover, !erases);
+            List<String> untouched = versionOf(name).isPresent() ? untouchedIn(view, step) : List.of();
+            Optional<String> lack = unmetIn(view, step, untouched);
             lack = lack.isPresent() ? lack : shortCoverOf(served);
             if (lack.isPresent()) {
                 served.remove(served.size() - 2);
                 covers.put(name, forEach(Cover.lacking(lack.get())));
-            } else if (step == whole
-                    && (whole.turnover.kind() == Kind.REWRITE || versionOf(name).isEmpty())) {
-                covers.put(name, covers.get(Changes.WHOLE));
             } else {
-                covers.put(name, coversOf(name, step));
+                boolean isAsWhole = step == whole
+                        && (whole.turnover.kind() == Kind.REWRITE
+                                || versionOf(name).isEmpty());
+                boolean keepsList = step.turnover.kind() == Kind.APPEND || step.turnover.kind() == Kind.NONE;
+                covers.put(
+                        name,
+                        (isAsWhole ? covers.get(Changes.WHOLE) : coversOf(name, step))
+                                .stream()
+                                        .map(cover -> keepsList ? cover : cover.withUntouched(untouched))
+                                        .toList());
             }
         }
         return served;
+    }
+
+    private Optional<String> unmetIn(int view, Step step, List<String> untouched) {
+        BookGroups.View own = groups.views().get(view);
+        Set<String> alone = maturedAloneIn(own.name(), step);
+        return needs.unmetIn(
+                view,
+                step.turnover,
+                keepsClasses && !erases,
+                part -> untouched.contains(Changes.Span.of(part, own.starts()).text()),
+                flag -> alone.contains(groups.nameOf(flag)));
+    }
+
+    /** A flag that has once changed by itself cannot be judged by the last rewrite again. */
+    private Set<String> maturedAloneIn(String view, Step step) {
+        Set<String> flags = new HashSet<>();
+        partsIn(step.from)
+                .forEach(part -> flags.addAll(part.coverOf(view).matured().keySet()));
+        step.turnover.changedFlags().stream().mapToObj(groups::nameOf).forEach(flags::add);
+        return flags;
+    }
+
+    private List<String> untouchedIn(int view, Step step) throws IOException {
+        BookGroups.View own = groups.views().get(view);
+        List<Cover> earlier = partsIn(step.from).stream()
+                .map(part -> part.coverOf(own.name()))
+                .toList();
+        boolean wasRewritten = historyIn(step.from, own.name()).isRewritten()
+                || earlier.stream().anyMatch(cover -> !cover.matured().isEmpty());
+        return IntStream.range(0, own.parts())
+                .filter(part ->
+                        step.turnover.totals()[view][part][BookGroups.ANY] > 0 && !step.turnover.touches(view, part))
+                .mapToObj(part -> Changes.Span.of(part, own.starts()).text())
+                .filter(span -> !wasRewritten
+                        || (keepsCodes(step)
+                                && earlier.stream()
+                                        .anyMatch(cover -> cover.untouched().contains(span))))
+                .toList();
+    }
+
+    private boolean keepsCodes(Step step) {
+        return groups.book().fields().stream()
+                .map(step.before::placeOf)
+                .filter(place -> place >= 0)
+                .map(place -> step.before.fields().get(place))
+                .allMatch(
+                        old -> old.column().equals(groups.columnOf(groups.book().placeOf(old))));
     }
 
     private List<Cover> coversOf(String view, Step step) throws IOException {
@@ -147,10 +202,24 @@ final class BookChange {
         List<Part> old = partsIn(step.from);
         List<Cover> earlier = old.stream().map(part -> part.coverOf(view)).toList();
         List<Map<Copies, String>> copies = site.side().carried(earlier, groups, erases);
+        boolean ofFlags = step.turnover.kind() == Kind.FLAGS;
+        List<Map<Copies, String>> later =
+                ofFlags ? site.side().copiesOf(step.turnover, step.before, groups, erases) : SideTables.noneFor(groups);
+        Map<String, Long> matured =
+                maturedAloneIn(view, step).stream().collect(Collectors.toMap(flag -> flag, _ -> step.before.rows()));
         for (int at = 0; at < old.size(); at++) {
+            copies.get(at)
+                    .keySet()
+                    .removeIf(kind -> ofFlags && (kind == Copies.LATER_BEFORE || kind == Copies.LATER_AFTER));
+            copies.get(at).putAll(later.get(at));
             RowHistory history = site.historyOf(old.get(at), view, step.from)
                     .withBatchesFrom(step.turnover.kind() == Kind.APPEND ? List.of(step.before.rows()) : List.of());
-            covers.add(new Cover(history.text(), copies.get(at), earlier.get(at).lack()));
+            covers.add(new Cover(
+                    history.text(),
+                    copies.get(at),
+                    earlier.get(at).lack(),
+                    ofFlags ? matured : earlier.get(at).matured(),
+                    keepsCodes(step) ? earlier.get(at).untouched() : List.of()));
         }
         return covers;
     }

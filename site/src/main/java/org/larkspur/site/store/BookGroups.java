@@ -151,6 +151,16 @@ final class BookGroups {
         return 1 + STATES * flag + state;
     }
 
+    static int flagOf(int kind) {
+        return (kind - 1) / STATES;
+    }
+
+    /** As {@link Changes#viewBy} names its column. */
+    String nameOf(int flag) {
+        BookTable.Field field = book.fields().get(flags.get(flag).field);
+        return Changes.viewBy(field.dataset(), field.column());
+    }
+
     /** For each view, part and kind. */
     long[][][] newCounts() {
         return views.stream()
@@ -170,7 +180,7 @@ final class BookGroups {
             conditions.add(column.name() + " is " + nameOf(part, starts[view], column));
         }
         if (kind != ANY) {
-            Flag flag = flags.get((kind - 1) / STATES);
+            Flag flag = flags.get(flagOf(kind));
             Column column = columnOf(flag.field);
             conditions.add(column.name() + " is " + textOf(flag.valueOf((kind - 1) % STATES), column));
         }

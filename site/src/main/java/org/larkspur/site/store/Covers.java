@@ -3,6 +3,7 @@ package org.larkspur.site.store;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -24,17 +25,42 @@ public record Covers(String classes, Map<String, Cover> views) {
     public enum Copies {
         LEFT,
         BEFORE,
-        AFTER
+        AFTER,
+        /** Like the last two, of a later version in which nothing but flags changed. */
+        LATER_BEFORE,
+        LATER_AFTER
     }
 
     /**
      * @param history the text of its {@link RowHistory}. The whole book's is in its {@link Publication.Part}
      * @param lack why the view is not answered from this version, for the owner. Empty if it is
+     * @param matured the flags that have changed alone since the last rewrite, each with the table's rows at the last such change
+     * @param untouched the view's parts in which no row has ever changed, each as the text of a {@link Changes.Span}
      */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    public record Cover(String history, Map<Copies, String> copies, String lack) {
+    public record Cover(
+            String history,
+            Map<Copies, String> copies,
+            String lack,
+            Map<String, Long> matured,
+            List<String> untouched) {
+        static final Cover PLAIN = new Cover("", Map.of(), "");
+
         public Cover {
+            matured = Collections.unmodifiableMap(new TreeMap<>(matured));
             copies = Collections.unmodifiableMap(new TreeMap<>(copies));
+        }
+
+        Cover(String history, Map<Copies, String> copies, String lack) {
+            this(history, copies, lack, Map.of(), List.of());
+        }
+
+        Cover withHistory(String text) {
+            return new Cover(text, copies, lack, matured, untouched);
+        }
+
+        Cover withUntouched(List<String> parts) {
+            return new Cover(history, copies, lack, matured, parts);
         }
 
         static Cover lacking(String lack) {
@@ -68,12 +94,19 @@ public record Covers(String classes, Map<String, Cover> views) {
         json.path("views").forEachEntry((name, cover) -> {
             Map<Copies, String> copies = new TreeMap<>();
             cover.path("copies").forEachEntry((kind, table) -> copies.put(Copies.valueOf(kind), table.asText()));
+            Map<String, Long> matured = new TreeMap<>();
+            cover.path("matured").forEachEntry((flag, rows) -> matured.put(flag, rows.asLong()));
             views.put(
                     name,
                     new Cover(
                             cover.path("history").asText(),
                             copies,
-                            cover.path("lack").asText()));
+                            cover.path("lack").asText(),
+                            matured,
+                            cover.path("untouched")
+                                    .valueStream()
+                                    .map(JsonNode::asText)
+                                    .toList()));
         });
         return new Covers(json.path("classes").asText(), views);
     }

@@ -97,16 +97,16 @@ public record Publication(DataVersion version, List<Part> parts) {
             Cover whole = views.get(Changes.WHOLE);
             Map<String, Cover> own = new TreeMap<>(views);
             own.values().removeIf(cover -> cover.equals(whole) && cover.lack().isEmpty());
-            if (!whole.copies().isEmpty() || !whole.lack().isEmpty()) {
-                own.put(Changes.WHOLE, new Cover("", whole.copies(), whole.lack()));
+            if (!whole.withHistory("").equals(Cover.PLAIN)) {
+                own.put(Changes.WHOLE, whole.withHistory(""));
             }
             return with(whole.history(), new Covers(classes, own));
         }
 
         Cover coverOf(String view) {
-            Cover whole = covers.views().getOrDefault(Changes.WHOLE, new Cover("", Map.of(), ""));
+            Cover whole = covers.views().getOrDefault(Changes.WHOLE, Cover.PLAIN);
             return view.equals(Changes.WHOLE) || !covers.views().containsKey(view)
-                    ? new Cover(history, whole.copies(), whole.lack())
+                    ? whole.withHistory(history)
                     : covers.views().get(view);
         }
 

@@ -39,7 +39,7 @@ final class RowSample {
                 MOST / parts / (1 + BookGroups.STATES * groups.outcomes().size()));
         for (int kind = 0; kind < quotas.length; kind++) {
             boolean isBinned = kind == BookGroups.ANY
-                    || groups.flags().get((kind - 1) / BookGroups.STATES).isOutcome();
+                    || groups.flags().get(BookGroups.flagOf(kind)).isOutcome();
             quotas[kind] = Math.max(isBinned ? ofPart : 0, THRESHOLDS_OF_A_FLAG * threshold);
         }
     }

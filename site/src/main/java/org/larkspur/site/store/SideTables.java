@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,8 +44,19 @@ record SideTables(TableDirectory directory, TableImporter importer) {
             copy(Copies.LEFT, before, sampled(turnover.left(), false), groups, copies);
         }
         if (!turnover.matured().isEmpty()) {
-            copy(Copies.BEFORE, groups.book(), sampled(turnover.matured(), true), groups, copies);
-            copy(Copies.AFTER, groups.book(), sampled(turnover.matured(), false), groups, copies);
+            boolean areAlone = turnover.kind() == Turnover.Kind.FLAGS;
+            copy(
+                    areAlone ? Copies.LATER_BEFORE : Copies.BEFORE,
+                    groups.book(),
+                    sampled(turnover.matured(), true),
+                    groups,
+                    copies);
+            copy(
+                    areAlone ? Copies.LATER_AFTER : Copies.AFTER,
+                    groups.book(),
+                    sampled(turnover.matured(), false),
+                    groups,
+                    copies);
         }
         return copies;
     }
@@ -52,7 +64,7 @@ record SideTables(TableDirectory directory, TableImporter importer) {
     /** An earlier version's copies, with the new book's columns and codes. */
     List<Map<Copies, String>> carried(List<Cover> covers, BookGroups groups, boolean erases) throws IOException {
         List<Map<Copies, String>> copies = noneFor(groups);
-        for (Copies kind : erases ? List.of(Copies.BEFORE, Copies.AFTER) : List.of(Copies.values())) {
+        for (Copies kind : erases ? EnumSet.complementOf(EnumSet.of(Copies.LEFT)) : EnumSet.allOf(Copies.class)) {
             List<DatasetName> datasets = new ArrayList<>();
             List<SegmentedTable> tables = new ArrayList<>();
             for (int at = 0; at < covers.size(); at++) {

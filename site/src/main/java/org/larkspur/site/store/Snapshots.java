@@ -79,7 +79,8 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
                 ? new UnrecordedBatches(settings, directory, restorer).historyOf(part, publication)
                 : RowHistory.parse(own.history());
         Map<Copies, Snapshot> copies = new EnumMap<>(Copies.class);
-        StringBuilder name = new StringBuilder(history.text() + " " + own.lack().isEmpty());
+        StringBuilder name =
+                new StringBuilder(history.text() + " " + own.lack().isEmpty() + own.matured() + own.untouched());
         for (Copies kind : Copies.values()) {
             Optional<KeyDigest> keys = copiesOf(part, view, kind).map(SegmentedTable::keys);
             Map<DatasetName, Table> tables = new HashMap<>();
@@ -97,14 +98,36 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
             }
             keys.ifPresent(_ -> copies.put(kind, new Snapshot(publication.version(), tables, keyHashes)));
         }
+        List<Changes.Span> untouched =
+                own.untouched().stream().map(Changes.Span::parse).toList();
+        Optional<Changes.OfFlags> later = own.matured().values().stream()
+                .findAny()
+                .map(rows -> new Changes.OfFlags(
+                        own.matured().keySet(),
+                        rows,
+                        new Changes(
+                                Sha256.hex("later " + name),
+                                true,
+                                RowHistory.ofRewrite(List.of())
+                                        .withBatchesFrom(history.batches().stream()
+                                                .filter(row -> row >= rows)
+                                                .toList()),
+                                Optional.empty(),
+                                matured(copies.get(Copies.LATER_BEFORE), copies.get(Copies.LATER_AFTER)),
+                                untouched,
+                                Optional.empty())));
         return new Changes(
                 Sha256.hex(name.toString()),
                 own.lack().isEmpty(),
                 history,
                 Optional.ofNullable(copies.get(Copies.LEFT)),
-                Optional.ofNullable(copies.get(Copies.BEFORE))
-                        .filter(_ -> copies.containsKey(Copies.AFTER))
-                        .map(before -> new Changes.Matured(before, copies.get(Copies.AFTER))));
+                matured(copies.get(Copies.BEFORE), copies.get(Copies.AFTER)),
+                untouched,
+                later);
+    }
+
+    private static Optional<Changes.Matured> matured(Snapshot before, Snapshot after) {
+        return before == null || after == null ? Optional.empty() : Optional.of(new Changes.Matured(before, after));
     }
 
     private Optional<SegmentedTable> copiesOf(Part part, String view, Copies kind) {

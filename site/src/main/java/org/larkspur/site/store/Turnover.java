@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.site.store.RowSample.Row;
@@ -20,6 +21,8 @@ final class Turnover {
         NONE,
         /** Rows were added at the end, and no other has changed. */
         APPEND,
+        /** The rows are the same, and only their flags have changed. */
+        FLAGS,
         REWRITE,
         /** The versions have no row in common. */
         ALL_NEW
@@ -41,6 +44,9 @@ final class Turnover {
     private final RowSample left;
     private final RowSample matured;
     private final long[][][] totals;
+    private final BitSet[] touchedParts;
+    private final BitSet changedFlags = new BitSet();
+    private boolean keepsAllButFlags;
     private boolean keepsOldRows;
     private boolean hasCopies;
 
@@ -64,9 +70,11 @@ final class Turnover {
         this.left = new RowSample(groups, threshold);
         this.matured = new RowSample(groups, threshold);
         this.totals = groups.newCounts();
+        this.touchedParts = Stream.generate(BitSet::new).limit(totals.length).toArray(BitSet[]::new);
         this.keepsOldRows = wasServed;
+        this.keepsAllButFlags = wasServed;
         walk((old, fresh, differing) -> note(old, fresh, differing, earlier, wasServed));
-        if (!keepsOldRows && canTellRowsApart()) {
+        if (!keepsOldRows && (!keepsAllButFlags || !after.hasKeys()) && canTellRowsApart()) {
             cancelCopies();
         }
     }
@@ -75,7 +83,20 @@ final class Turnover {
         if (common.length == 0 || (!keepsOldRows && !hasCopies && arrived.seen() == after.rows())) {
             return Kind.ALL_NEW;
         }
-        return !keepsOldRows ? Kind.REWRITE : after.rows() > before.rows() ? Kind.APPEND : Kind.NONE;
+        if (keepsOldRows) {
+            return after.rows() > before.rows() ? Kind.APPEND : Kind.NONE;
+        }
+        return keepsAllButFlags ? Kind.FLAGS : Kind.REWRITE;
+    }
+
+    /** By their places among the book's flags. */
+    BitSet changedFlags() {
+        return changedFlags;
+    }
+
+    /** Whether any row of that part has come, gone or changed, now or with the earlier version's last changes. */
+    boolean touches(int view, int part) {
+        return touchedParts[view].get(part);
     }
 
     /** By their places in the later version. */
@@ -128,6 +149,14 @@ final class Turnover {
 
     private void note(BookTable.Rows old, BookTable.Rows fresh, int differing, RowHistory earlier, boolean wasServed) {
         keepsOldRows &= differing == 0;
+        int flags = differing == 0 ? 0 : noteChangedFlags(old, fresh);
+        keepsAllButFlags &= old != null && fresh != null && differing == flags;
+        if (old == null || fresh == null || differing > 0 || earlier.hidesChanges(old.position())) {
+            Stream.of(old, fresh)
+                    .filter(Objects::nonNull)
+                    .forEach(row -> IntStream.range(0, totals.length)
+                            .forEach(view -> touchedParts[view].set(groups.partOf(view, row))));
+        }
         if (fresh == null) {
             // The version before their arrival lacks them too, so the newest rows hide nothing by leaving.
             if (!earlier.isAmongNewest(old.position()) && old.fits()) {
@@ -146,9 +175,20 @@ final class Turnover {
                 || (differing == common.length && !hasOnlyFlags)
                 || (!wasServed && earlier.hidesChanges(old.position()))) {
             arrived.add(rowOf(fresh, null));
-        } else if (differing > 0 && groups.flags().stream().anyMatch(flag -> hasChanged(flag, old, fresh))) {
+        } else if (flags > 0) {
             matured.add(rowOf(fresh, old));
         }
+    }
+
+    private int noteChangedFlags(BookTable.Rows old, BookTable.Rows fresh) {
+        int changed = 0;
+        for (int flag = 0; flag < groups.flags().size(); flag++) {
+            if (hasChanged(groups.flags().get(flag), old, fresh)) {
+                changedFlags.set(flag);
+                changed++;
+            }
+        }
+        return changed;
     }
 
     private boolean hasChanged(BookGroups.Flag flag, BookTable.Rows old, BookTable.Rows fresh) {
@@ -176,7 +216,8 @@ final class Turnover {
 
     private long hashOf(BookTable.Rows row) {
         if (after.isRange() && before.isRange()) {
-            return row.person();
+            // A miss that becomes a hit is a new row.
+            return row.person() + (IntStream.of(common).allMatch(field -> Double.isNaN(row.cell(field))) ? 1 : 0);
         }
         Arrays.setAll(cells, at -> row.cell(common[at]));
         return Fingerprints.hash(cells, 0, cells.length);

@@ -18,11 +18,25 @@ public record Histogram(Grid grid, int flags, Map<Stratum, long[]> counts) {
      * @param hides a bit for each rewritten dataset whose changes they hide
      */
     public record Stratum(int part, long batch, int hides) {
-        /** In the place of a batch: rows that have left, or that a changed flag has brought into a cell or among a flag's ones. */
+        /** In the place of a batch: rows that a changed flag has brought into a cell or among a flag's ones. */
         public static final long MOVED = -1;
 
         /** Likewise among a flag's zeros. */
         public static final long MOVED_ZEROS = -2;
+
+        /** Rows that have left the table. */
+        public static final long LEFT = -3;
+
+        private static final int SPARED = Integer.MIN_VALUE;
+
+        /** The same, of a part in which no row has ever changed. */
+        public Stratum spared() {
+            return new Stratum(part, batch, hides | SPARED);
+        }
+
+        public boolean isSpared() {
+            return (hides & SPARED) != 0;
+        }
 
         public boolean isOfTable() {
             return batch >= 0;

@@ -99,7 +99,8 @@ class DeclaredOutcomesTest {
         add(3000, _ -> 0, _ -> 0);
         Cleared total = (Cleared) site.sum(isEvent());
 
-        assertThat(site.publish(book)).contains("still serving", " 1 of 105 new, departed or matured rows where bad is 1");
+        assertThat(site.publish(book))
+                .contains("still serving", " 1 of 109 new, departed or matured rows where bad is 1");
         assertThat(bins()).isEqualTo(before).hasSize(8);
         assertThat(site.sum(isEvent()).answer()).usingRecursiveComparison().isEqualTo(total.answer());
 

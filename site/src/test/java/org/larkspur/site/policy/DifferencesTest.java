@@ -2,10 +2,6 @@ package org.larkspur.site.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.larkspur.algebra.rows.Cohort;
-import org.larkspur.algebra.fragment.Fragment;
-import org.larkspur.site.store.Snapshot;
-import org.larkspur.algebra.id.DataVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,9 +18,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Cleared;
-import org.larkspur.ingest.ImportException;
+import org.larkspur.site.store.Snapshot;
 
 /** Draws a policy and a book's history, and notes the rows behind every sum that leaves. */
 class DifferencesTest {
@@ -60,9 +59,18 @@ class DifferencesTest {
                 served.putIfAbsent(site.versionFor().version(), new TreeMap<>(book));
                 for (Condition bin : bins) {
                     for (List<Condition> cohort : cohorts) {
-                        Snapshot rows = site.versionFor(cohort.stream().map(Condition::column).toArray(String[]::new));
+                        Snapshot rows = site.versionFor(
+                                cohort.stream().map(Condition::column).toArray(String[]::new));
                         RowExpr term = bin.recipe.zip(BinaryOp.MULTIPLY, site.column("income"));
-                        if (site.ask(rows, new Fragment.Sums(new Cohort(GuardedSite.LOANS, cohort.stream().map(Condition::recipe).toList()), term))
+                        if (site.ask(
+                                        rows,
+                                        new Fragment.Sums(
+                                                new Cohort(
+                                                        GuardedSite.LOANS,
+                                                        cohort.stream()
+                                                                .map(Condition::recipe)
+                                                                .toList()),
+                                                term))
                                 instanceof Cleared) {
                             released.computeIfAbsent(term, _ -> new ArrayList<>())
                                     .add(incomesIn(served.get(rows.version()), bin, cohort));
@@ -123,7 +131,8 @@ class DifferencesTest {
     }
 
     private static Condition test(GuardedSite site, String column, BinaryOp comparison, double value) {
-        return new Condition(column,
+        return new Condition(
+                column,
                 site.test(column, comparison, value),
                 row -> comparison.apply(row[COLUMNS.indexOf(column)], value) != 0);
     }

@@ -2,11 +2,6 @@ package org.larkspur.site.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
-import org.larkspur.site.store.Snapshot;
-import org.larkspur.site.store.PublishRequest;
-import org.larkspur.site.store.Pin;
-import org.larkspur.site.store.Declarations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +14,7 @@ import java.util.SortedMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
@@ -32,9 +28,13 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.executor.Evaluator;
+import org.larkspur.site.store.Declarations;
 import org.larkspur.site.store.DroppedRows;
+import org.larkspur.site.store.Pin;
+import org.larkspur.site.store.PublishRequest;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
+import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.StoreSettings;
 
 /** A store, its gate and the part rule, under a policy that needs approvals. The scripts' own screens are left out. */
@@ -153,8 +153,8 @@ final class GuardedSite implements AutoCloseable {
         AttemptId attempt = new AttemptId(new JobId("job"), 1);
         AnalystId ann = new AnalystId("ann");
         int threshold = policy.current().threshold();
-        PartRule.Step step = new PartRule.Step(
-                attempt, ann, script, policy.approvals(), version, threshold, work, 0, isOfExchange);
+        PartRule.Step step =
+                new PartRule.Step(attempt, ann, script, policy.approvals(), version, threshold, work, 0, isOfExchange);
         return rule.answer(step, admitted -> {
                     scanned.addAll(admitted.fragments());
                     return evaluator.evaluate(attempt, ann, step.snapshot(), threshold, admitted);

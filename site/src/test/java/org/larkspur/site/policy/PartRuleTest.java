@@ -1,7 +1,6 @@
 package org.larkspur.site.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.site.policy.GuardedSite.LOANS;
 
 import java.io.IOException;
@@ -277,7 +276,7 @@ class PartRuleTest {
         LongStream.range(0, 200).forEach(key -> book.put(5000 + key, book.remove(key)));
         book.remove(300L);
 
-        assertThat(site.publish(book)).contains("still serving", " 1 of 50 new or departed rows");
+        assertThat(site.publish(book)).contains("whole book: still serving");
     }
 
     @Test
@@ -394,7 +393,7 @@ class PartRuleTest {
         book.remove(95L);
         book.values().forEach(row -> IntStream.of(DEBT, SHORT, OTHER).forEach(column -> row[column]++));
 
-        assertThat(site.publish(book)).contains("still serving", " 1 of 50 new or departed rows");
+        assertThat(site.publish(book)).contains("whole book: still serving");
     }
 
     @Test

@@ -45,7 +45,8 @@ class DrawnHistoriesTest {
                     site.publish(bookIn(month, loans));
                     months.putIfAbsent(site.store.current().version(), month);
                     for (int view = 0; view < VIEWS.size(); view++) {
-                        int from = months.get(site.versionFor(VIEWS.get(view).toArray(String[]::new)).version());
+                        int from = months.get(site.versionFor(VIEWS.get(view).toArray(String[]::new))
+                                .version());
                         served.addAll(groupsOf(view, from, loans));
                         later += view > 0 && from > 0 && from == month ? 1 : 0;
                     }
@@ -140,7 +141,9 @@ class DrawnHistoriesTest {
     private static boolean isolatesFew(List<BitSet> groups, int rows) {
         List<double[]> basis = new ArrayList<>();
         for (BitSet group : groups) {
-            double[] rest = IntStream.range(0, rows).mapToDouble(row -> group.get(row) ? 1 : 0).toArray();
+            double[] rest = IntStream.range(0, rows)
+                    .mapToDouble(row -> group.get(row) ? 1 : 0)
+                    .toArray();
             for (double[] known : basis) {
                 double share = dot(rest, known);
                 Arrays.setAll(rest, row -> rest[row] - share * known[row]);
@@ -153,9 +156,13 @@ class DrawnHistoriesTest {
         double[][] inSpan = IntStream.range(0, rows)
                 .mapToObj(row -> basis.stream().mapToDouble(known -> known[row]).toArray())
                 .toArray(double[][]::new);
-        double[] outside = Arrays.stream(inSpan).mapToDouble(own -> 1 - dot(own, own)).toArray();
-        return IntStream.range(0, rows).anyMatch(one -> IntStream.range(0, rows)
-                .anyMatch(other -> other != one && outside[one] * outside[other] - Math.pow(dot(inSpan[one], inSpan[other]), 2) < 1e-9));
+        double[] outside =
+                Arrays.stream(inSpan).mapToDouble(own -> 1 - dot(own, own)).toArray();
+        return IntStream.range(0, rows)
+                .anyMatch(one -> IntStream.range(0, rows)
+                        .anyMatch(other -> other != one
+                                && outside[one] * outside[other] - Math.pow(dot(inSpan[one], inSpan[other]), 2)
+                                        < 1e-9));
     }
 
     private static double dot(double[] one, double[] other) {

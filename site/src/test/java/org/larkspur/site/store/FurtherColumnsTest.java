@@ -1,12 +1,11 @@
 package org.larkspur.site.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.LocalDate;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -38,7 +37,9 @@ class FurtherColumnsTest {
                     Map.of(BUREAU, table("b", 20, dropped, 380)), Map.of(Disks.LOANS, table("x", 40, dropped, 380)))) {
                 assertThat(store.publish(wider)).isEqualTo(before.version());
                 assertThat(store.publish(PublishRequest.dating(LocalDate.EPOCH)).summary())
-                        .contains("'loans' has %d of the".formatted(80 + dropped), "new rows that its further columns need");
+                        .contains(
+                                "'loans' has %d of the".formatted(80 + dropped),
+                                "new rows that its further columns need");
             }
             assertThat(store.current()).isSameAs(before);
 

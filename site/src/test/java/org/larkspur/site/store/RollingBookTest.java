@@ -112,9 +112,18 @@ class RollingBookTest {
         site.publish(book, REPLACE_WITH_DROPS, 4);
         site.store.upkeep(0);
         assertThat(site.store.versions()).hasSize(1);
-        assertThat(site.store.freshnessOf(site.store.current().version()).get(Disks.LOANS).byView())
+        assertThat(site.store
+                        .freshnessOf(site.store.current().version())
+                        .get(Disks.LOANS)
+                        .byView())
                 .isEqualTo(Map.of("all", dayOf(4), "year", dayOf(4), "sex", dayOf(4)));
-        assertThat(site.store.current().tables().get(Disks.LOANS).changes("loans.sex").history().batches())
+        assertThat(site.store
+                        .current()
+                        .tables()
+                        .get(Disks.LOANS)
+                        .changes("loans.sex")
+                        .history()
+                        .batches())
                 .containsExactly(0L, 4000L);
     }
 
@@ -208,7 +217,12 @@ class RollingBookTest {
         book.remove(5L);
         add(150);
         assertThat(site.publish(book, ERASE, 1)).contains("whole book: closed", "30 of 50");
-        assertThat(site.store.current().tables().get(Disks.LOANS).changes(Changes.WHOLE).isServed())
+        assertThat(site.store
+                        .current()
+                        .tables()
+                        .get(Disks.LOANS)
+                        .changes(Changes.WHOLE)
+                        .isServed())
                 .isFalse();
         add(150);
         site.publish(book);
@@ -220,7 +234,8 @@ class RollingBookTest {
 
     /** The keys of the new loans follow all the earlier ones. */
     private SortedMap<Long, double[]> add(int loans) {
-        long first = book.isEmpty() ? 0 : Math.ceilDiv(book.lastKey() + 1, 10) * 10 + (book.lastKey() == 4000 ? 500 : 0);
+        long first =
+                book.isEmpty() ? 0 : Math.ceilDiv(book.lastKey() + 1, 10) * 10 + (book.lastKey() == 4000 ? 500 : 0);
         LongStream.range(first, first + loans)
                 .forEach(key -> book.put(key, new double[] {
                     random.nextInt(1_000_000), key < 2000 ? 0 : 2, 2 * random.nextInt(2), key % 5 == 0 ? 1 : 0
@@ -242,7 +257,7 @@ class RollingBookTest {
         return copy;
     }
 
-    /** In any table or any file of fingerprints. Every other file must be a list or a schema. */
+    /** In any table or any file of fingerprints. Every other file must be one that has no rows. */
     private static Set<Long> keysOn(Disks disks) throws IOException {
         Set<Long> keys = new HashSet<>();
         for (Path folder : List.of(disks.state(), disks.marks())) {
@@ -252,11 +267,13 @@ class RollingBookTest {
                         new StoredRows(List.of(table)).sendTo((key, _, _) -> keys.add(key));
                     }
                 } else if (file.toString().endsWith(".rows")) {
-                    for (ByteBuffer rows = ByteBuffer.wrap(Files.readAllBytes(file)); rows.hasRemaining(); rows.getLong()) {
+                    for (ByteBuffer rows = ByteBuffer.wrap(Files.readAllBytes(file));
+                            rows.hasRemaining();
+                            rows.getLong()) {
                         keys.add(rows.getLong());
                     }
                 } else {
-                    assertThat(file.toString()).matches(".*\\.(json|segments|schema)");
+                    assertThat(file.toString()).matches(".*\\.(json|segments|schema)|.*/last-erasure");
                 }
             }
         }
