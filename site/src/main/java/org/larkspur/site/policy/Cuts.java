@@ -91,7 +91,8 @@ final class Cuts {
         int cells = rows.grid().cells();
         int most = layers.stream()
                 .flatMapToInt(layer -> classes.stream()
-                        .mapToInt(ofClass -> layer.exposesChanges(0, cells, ofClass, rules.threshold()) || layer.hidesNoneOf(ofClass)
+                        .mapToInt(ofClass -> layer.exposesChanges(0, cells, ofClass, rules.threshold())
+                                        || layer.hidesNoneOf(ofClass)
                                 ? 1
                                 : own.mostBins(ofClass.apply(layer.newer()).in(0, cells), widths)))
                 .min()
@@ -105,7 +106,8 @@ final class Cuts {
         return layers.stream()
                 .allMatch(layer -> own.allowsBin(countIn(from, to, layer.newer()))
                         && !layer.exposesChanges(from, to, counts -> counts.ones(Outcome.EVENTS), rules.threshold())
-                        && !layer.exposesChanges(from, to, counts -> counts.ones(Outcome.NON_EVENTS), rules.threshold()));
+                        && !layer.exposesChanges(
+                                from, to, counts -> counts.ones(Outcome.NON_EVENTS), rules.threshold()));
     }
 
     private static OutcomeRules.Count countIn(int from, int to, Counts counts) {

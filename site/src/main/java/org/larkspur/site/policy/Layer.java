@@ -1,6 +1,5 @@
 package org.larkspur.site.policy;
 
-import org.larkspur.site.policy.CountedClasses.Outcome;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.site.policy.CountedClasses.Outcome;
 import org.larkspur.site.store.Changes;
 import org.larkspur.site.survey.Histogram;
 import org.larkspur.site.survey.Histogram.Stratum;
@@ -37,7 +37,8 @@ record Layer(Thin place, Counts all, Counts newer, boolean hidesChanges, Counts 
         /** Those that have come or gone with a rewrite, or since. */
         static Counts hiding(Histogram histogram, int rewrite) {
             Predicate<Stratum> hides = stratum -> (stratum.hides() & 1 << rewrite) != 0;
-            Counts whole = sumOf(histogram, hides.and(stratum -> stratum.isOfTable() || stratum.batch() == Stratum.LEFT));
+            Counts whole =
+                    sumOf(histogram, hides.and(stratum -> stratum.isOfTable() || stratum.batch() == Stratum.LEFT));
             Counts moved = sumOf(histogram, hides.and(stratum -> stratum.batch() == Stratum.MOVED));
             Counts zeros = sumOf(histogram, hides.and(stratum -> stratum.batch() == Stratum.MOVED_ZEROS));
             return new Counts(
@@ -113,7 +114,7 @@ record Layer(Thin place, Counts all, Counts newer, boolean hidesChanges, Counts 
         Set<Stratum> strata = part.counts().keySet();
         int number = strata.stream().mapToInt(Stratum::part).min().orElseThrow();
         Counts all = Counts.of(part, _ -> true);
-Counts none = Counts.of(part, _ -> false);
+        Counts none = Counts.of(part, _ -> false);
         long[] batches = strata.stream()
                 .filter(Stratum::isOfTable)
                 .mapToLong(Stratum::batch)
@@ -125,7 +126,9 @@ Counts none = Counts.of(part, _ -> false);
             layers.add(new Layer(
                     new Thin(number, batch, batch > 0),
                     all,
-                    newer.where(at -> bindings.get(at).judges(batch), all), false, none));
+                    newer.where(at -> bindings.get(at).judges(batch), all),
+                    false,
+                    none));
         }
         boolean isSpared = strata.stream().filter(Stratum::isOfTable).allMatch(Stratum::isSpared);
         for (Changes rewrite : isSpared ? List.<Changes>of() : rewrites) {

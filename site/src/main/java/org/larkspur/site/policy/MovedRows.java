@@ -115,13 +115,16 @@ final class MovedRows {
             boolean isNewHere =
                     block.before.isEmpty() || parts[row] != partsBefore[row] || cell != grid.cellOf(valuesBefore[row]);
             long[] ones = all.computeIfAbsent(
-                    new Stratum(parts[row], block.before.isEmpty() ? Stratum.LEFT : Stratum.MOVED, hides), _ -> new long[(1 + flags.size()) * grid.cells()]);
+                    new Stratum(parts[row], block.before.isEmpty() ? Stratum.LEFT : Stratum.MOVED, hides),
+                    _ -> new long[(1 + flags.size()) * grid.cells()]);
             long[] zeros = all.computeIfAbsent(
                     new Stratum(parts[row], Stratum.MOVED_ZEROS, hides), _ -> new long[ones.length]);
             ones[cell] += isNewHere ? 1 : 0;
             for (int flag = 0; flag < flags.size(); flag++) {
                 boolean isMarked = marks.get(flag)[row] != 0;
-                if (block.before.isEmpty() ? isMarked : isNewHere || isMarked != (marksBefore.get(flag)[row] != 0)) {
+                if (block.before.isEmpty()
+                        ? isMarked
+                        : isNewHere || isMarked != (marksBefore.get(flag)[row] != 0)) {
                     (isMarked ? ones : zeros)[(1 + flag) * grid.cells() + cell]++;
                 }
             }
