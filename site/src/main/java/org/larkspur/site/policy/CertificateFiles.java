@@ -1,5 +1,6 @@
 package org.larkspur.site.policy;
 
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -22,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the current version's certified groups of stored columns on disk, so that a restart costs no pass. It is only a cache: a file
+ * Keeps the certified groups of stored columns on disk, for the versions that new jobs pin, so that a restart costs no pass. It is only a cache: a file
  * that cannot be written is left out, and one that fails its checksum is made again.
  */
 public final class CertificateFiles {
@@ -35,16 +36,16 @@ public final class CertificateFiles {
             .build();
 
     private final Path folder;
-    private final Supplier<DataVersion> current;
+    private final Supplier<List<DataVersion>> current;
 
-    CertificateFiles(Path folder, Supplier<DataVersion> current) {
+    CertificateFiles(Path folder, Supplier<List<DataVersion>> current) {
         this.folder = folder;
         this.current = current;
     }
 
     public static CertificateFiles in(SiteStore store) {
         CertificateFiles files = new CertificateFiles(
-                store.folder().resolve("certified"), () -> store.current().version());
+                store.folder().resolve("certified"), store::inService);
         files.dropOldVersions();
         store.onPublish(files::dropOldVersions);
         return files;
@@ -83,7 +84,7 @@ public final class CertificateFiles {
         }
         try (DirectoryStream<Path> all = Files.newDirectoryStream(folder)) {
             for (Path file : all) {
-                if (!file.getFileName().toString().startsWith(prefixOf(current.get()))) {
+                if (current.get().stream().map(CertificateFiles::prefixOf).noneMatch(file.getFileName().toString()::startsWith)) {
                     Files.delete(file);
                 }
             }
@@ -98,7 +99,7 @@ public final class CertificateFiles {
         if (!subject.isGuarded()
                 || !subject.asked().isEmpty()
                 || StoredColumn.of(subject.variable()).isEmpty()
-                || !version.equals(current.get())) {
+                || !current.get().contains(version)) {
             return Optional.empty();
         }
         String name = RULES + " " + subject.lineage();

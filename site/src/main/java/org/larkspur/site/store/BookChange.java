@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import org.larkspur.algebra.id.DataVersion;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,8 +27,6 @@ import org.larkspur.site.store.Turnover.Kind;
 
 /** One book's step from the version that serves to a new one: whether it has cover, and which of its views can follow. */
 final class BookChange {
-    private static final List<Integer> WHOLE_BOOK = List.of(0);
-
     /** A version that a view has served, and how the new one differs from it. */
     private record Step(Publication from, BookTable before, Turnover turnover) {}
 
@@ -69,7 +68,7 @@ final class BookChange {
             return Optional.empty();
         }
         Optional<String> unmet = unmetIn(0, whole, List.of());
-        return unmet.isPresent() || !keepsClasses ? unmet : shortCoverOf(WHOLE_BOOK);
+        return unmet.isPresent() || !keepsClasses ? unmet : shortCoverOf(0, List.of());
     }
 
     /**
@@ -99,7 +98,7 @@ final class BookChange {
             covers.put(Changes.WHOLE, coversOf(Changes.WHOLE, whole));
             served.addAll(advanceViews(covers));
         }
-        String table = classesAfter(served);
+        String table = classesAfter(served, next.version());
         return IntStream.range(0, parts.size())
                 .mapToObj(at -> parts.get(at)
                         .withCovers(
@@ -111,22 +110,21 @@ final class BookChange {
                 .toList();
     }
 
-    /** @return the views that the new version serves. The whole book is last, since it follows from any other */
+    /** @return the views that the new version serves. The whole book is the first */
     private List<Integer> advanceViews(Map<String, List<Cover>> covers) throws IOException {
-        List<Integer> served = new ArrayList<>(WHOLE_BOOK);
+        List<Integer> served = new ArrayList<>(List.of(0));
         Step step = whole;
         for (int view = 1; view < groups.views().size(); view++) {
             String name = groups.views().get(view).name();
             Publication from = versionOf(name).orElse(site.last());
             step = from.equals(site.last()) ? whole : from.equals(step.from) ? step : stepFrom(from, name);
-            served.add(served.size() - 1, view);
             List<String> untouched = versionOf(name).isPresent() ? untouchedIn(view, step) : List.of();
             Optional<String> lack = unmetIn(view, step, untouched);
-            lack = lack.isPresent() ? lack : shortCoverOf(served);
+            lack = lack.isPresent() ? lack : shortCoverOf(view, served);
             if (lack.isPresent()) {
-                served.remove(served.size() - 2);
                 covers.put(name, forEach(Cover.lacking(lack.get())));
             } else {
+                served.add(view);
                 boolean isAsWhole = step == whole
                         && (whole.turnover.kind() == Kind.REWRITE
                                 || versionOf(name).isEmpty());
@@ -229,19 +227,19 @@ final class BookChange {
                 step.turnover.arrived().stream().map(RowSample.Row::position).toList());
     }
 
-    private Optional<String> shortCoverOf(List<Integer> views) throws IOException {
+    private Optional<String> shortCoverOf(int view, List<Integer> beside) throws IOException {
         if (census == null) {
             census = classes()
                     .count(IntStream.range(0, groups.views().size()).boxed().collect(Collectors.toSet()), isNew);
         }
-        OptionalLong cover = census.shortCoverOf(views, needs.threshold());
+        OptionalLong cover = census.shortCoverOf(view, beside, needs.threshold());
         return cover.stream()
                 .mapToObj(rows -> "%d of %d rows that set its totals apart from those already served"
                         .formatted(rows, needs.threshold()))
                 .findAny();
     }
 
-    private String classesAfter(List<Integer> views) throws IOException {
+    private String classesAfter(List<Integer> views, DataVersion version) throws IOException {
         Optional<TableId> stored = storedClasses();
         if (!keepsClasses || (keepsItsRows() && (!erases || stored.isEmpty()))) {
             return stored.filter(_ -> keepsClasses).map(TableId::hex).orElse("");
@@ -250,7 +248,7 @@ final class BookChange {
                 .filter(partition -> views.contains(partition.view()))
                 .toList();
         return site.side()
-                .write(datasets.getFirst(), classes().serving(served, isNew, erases))
+                .write(datasets.getFirst(), classes().serving(served, version, isNew, erases))
                 .hex();
     }
 
@@ -269,7 +267,7 @@ final class BookChange {
                 TableId table = site.side()
                         .write(
                                 datasets.getFirst(),
-                                classes.assuming(unrecorded.get(version), bookIn(version), history::batchOf));
+                                classes.assuming(unrecorded.get(version), version.version(), bookIn(version), history::batchOf));
                 classes = new ClassTable(Optional.of(site.directory().table(table)), groups, classes.partitions());
             }
         }

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,26 +14,31 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.site.store.CoverRule.Atom;
 
 /**
- * What the {@link CoverRule} remembers of a book. For each key that was ever served it has the row's class, and its group in each
- * partition when that was last served, or 0. It is stored as a table, so it is compressed, checked and kept on both disks.
+ * What the {@link CoverRule} remembers of a book. For each key that was ever served it has the row's class. For each partition it has the
+ * row's group when that was last served, or 0, and the class that it had then. It is stored as a table, so it is compressed, checked and
+ * kept on both disks.
  *
- * @param partitions those that the policy declares now
+ * @param partitions those that the policy declares now, the whole book's first
  */
 record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Partition> partitions) {
-    /** Rows of any further class give no cover. */
-    private static final int MOST_CLASSES = 1 << 15;
-
+    /** The rows of any further kind give no cover. */
     private static final int MOST_ATOMS = 1 << 16;
+
     private static final String CLASS = "class";
+    private static final String THEN = " then";
 
     /**
      * One view's parts, each cut again by a declared outcome if there is one.
@@ -42,11 +47,37 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
      */
     record Partition(String name, int view, ToIntFunction<BookTable.Rows> groupOf) {}
 
-    /** A row's class, its stored groups, and perhaps more. */
-    private record Numbers(int[] all) {
+    /** A row's class, and then for each partition its stored group, its class then, and its group in the new version. */
+    private record Known(long[] all) {
+        static int group(int partition) {
+            return 1 + 3 * partition;
+        }
+
+        static int classThen(int partition) {
+            return 2 + 3 * partition;
+        }
+
+        static int newGroup(int partition) {
+            return 3 + 3 * partition;
+        }
+
+        void setClasses(long ofRow) {
+            all[0] = ofRow;
+            for (int at = classThen(0); at < all.length; at += 3) {
+                all[at] = ofRow;
+            }
+        }
+
+        /** A row that has only an old row's key was never served. One that comes back was. */
+        void renew(BookTable.Rows row, LongPredicate isNew) {
+            if (row != null && all[group(0)] != 0 && isNew.test(row.position())) {
+                setClasses(CoverRule.NEVER_SERVED);
+            }
+        }
+
         @Override
         public boolean equals(Object other) {
-            return other instanceof Numbers numbers && Arrays.equals(all, numbers.all);
+            return other instanceof Known known && Arrays.equals(all, known.all);
         }
 
         @Override
@@ -57,90 +88,87 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
 
     private interface Visitor {
         /** @param row null if the version lacks the key */
-        void visit(long key, int[] known, BookTable.Rows row) throws IOException;
+        void visit(long key, Known known, BookTable.Rows row) throws IOException;
     }
 
     /** The rows of a new version, counted by their classes and their groups in it. */
     final class Census {
-        private final List<Atom> atoms = new ArrayList<>();
-        private final Map<Integer, Map<Integer, BitSet>> members = new TreeMap<>();
+        private final Map<Known, Long> counts;
         private final Set<Integer> views;
 
-        private Census(Map<Numbers, Long> counts, Set<Integer> views) {
+        private Census(Map<Known, Long> counts, Set<Integer> views) {
+            this.counts = counts;
             this.views = views;
-            counts.forEach((numbers, rows) -> {
-                for (int column = 1; column < numbers.all.length; column++) {
-                    if (numbers.all[column] != 0) {
-                        members.computeIfAbsent(column, _ -> new TreeMap<>())
-                                .computeIfAbsent(numbers.all[column], _ -> new BitSet())
-                                .set(atoms.size());
-                    }
-                }
-                atoms.add(new Atom(numbers.all[0], rows));
-            });
         }
 
-        /** Empty if these views may be served together. Otherwise the cover that they have. */
-        OptionalLong shortCoverOf(List<Integer> wanted, long least) {
-            List<BitSet> served = new ArrayList<>();
-            List<BitSet> fresh = new ArrayList<>();
-            for (int view : wanted) {
-                for (int at = 0; at < partitions.size(); at++) {
-                    if (partitions.get(at).view == view) {
-                        served.addAll(members.getOrDefault(1 + at, Map.of()).values());
-                        fresh.addAll(members.getOrDefault(1 + partitions.size() + at, Map.of())
-                                .values());
-                    }
-                }
+        /**
+         * Empty if that view may be served. Otherwise the cover that it has.
+         *
+         * @param beside the views that the new version serves already, the whole book first
+         */
+        OptionalLong shortCoverOf(int view, List<Integer> beside, long least) {
+            if (!views.contains(view)) {
+                return OptionalLong.of(0);
             }
-            return views.containsAll(wanted)
-                    ? new CoverRule(atoms, served, least).shortCoverOf(fresh)
-                    : OptionalLong.of(0);
+            int then = Known.classThen(partitionsOf(view).findFirst().orElseThrow());
+            List<Atom> atoms = new ArrayList<>();
+            counts.forEach((known, rows) -> atoms.add(new Atom(known.all[0], known.all[then], rows)));
+            List<BitSet> served = Stream.concat(beside.stream(), Stream.of(view))
+                    .flatMap(own -> groupsOf(own, Known::group).stream())
+                    .toList();
+            List<List<BitSet>> others =
+                    beside.stream().map(own -> groupsOf(own, Known::newGroup)).toList();
+            return new CoverRule(atoms, served, least).shortCoverOf(groupsOf(view, Known::newGroup), others);
+        }
+
+        private IntStream partitionsOf(int view) {
+            return IntStream.range(0, partitions.size()).filter(at -> partitions.get(at).view == view);
+        }
+
+        private List<BitSet> groupsOf(int view, IntUnaryOperator place) {
+            List<BitSet> all = new ArrayList<>();
+            for (int column : partitionsOf(view).map(place).toArray()) {
+                Map<Long, BitSet> members = new TreeMap<>();
+                int atom = 0;
+                for (Known known : counts.keySet()) {
+                    members.computeIfAbsent(known.all[column], _ -> new BitSet()).set(atom++);
+                }
+                members.remove(0L);
+                all.addAll(members.values());
+            }
+            return all;
         }
     }
 
     /** Those that the stored table has no column for. */
     List<Partition> unrecorded() {
-        return partitions.stream()
-                .filter(partition -> columnOf(partition.name) < 0)
-                .toList();
+        return partitions.stream().filter(partition -> columnOf(partition.name) < 0).toList();
     }
 
     /**
      * Leaves out every view but the whole book if they cut the rows too finely for the memory.
      *
-     * @param isNew of a row that has only an old row's key
+     * @param isNew of the rows that have arrived
      */
     Census count(Set<Integer> views, LongPredicate isNew) throws IOException {
-        Map<Numbers, Long> counts = new LinkedHashMap<>();
-        int width = partitions.size();
+        Map<Known, Long> counts = new LinkedHashMap<>();
         walk(groups.book(), (_, known, row) -> {
-            int[] all = Arrays.copyOf(known, 1 + 2 * width);
-            all[0] = classOf(known, row, isNew);
-            for (int at = 0; at < width; at++) {
-                boolean isWanted = views.contains(partitions.get(at).view);
-                all[1 + at] = isWanted ? all[1 + at] : 0;
-                all[1 + width + at] =
-                        isWanted && row != null ? partitions.get(at).groupOf.applyAsInt(row) : 0;
+            known.renew(row, isNew);
+            for (int at = 0; at < partitions.size(); at++) {
+                if (!views.contains(partitions.get(at).view)) {
+                    Arrays.fill(known.all, Known.group(at), Known.group(at + 1), 0);
+                } else if (row != null) {
+                    known.all[Known.newGroup(at)] = partitions.get(at).groupOf.applyAsInt(row);
+                }
             }
-            if (counts.size() >= MOST_ATOMS
-                    && all[0] != CoverRule.NEVER_SERVED
-                    && !counts.containsKey(new Numbers(all))) {
-                all[0] = CoverRule.UNKNOWN;
+            if (counts.size() >= MOST_ATOMS && known.all[0] != CoverRule.NEVER_SERVED && !counts.containsKey(known)) {
+                known.setClasses(CoverRule.UNKNOWN);
             }
             if (counts.size() < 2 * MOST_ATOMS || views.size() == 1) {
-                counts.merge(new Numbers(all), 1L, Long::sum);
+                counts.merge(new Known(known.all.clone()), 1L, Long::sum);
             }
         });
-        return counts.size() < 2 * MOST_ATOMS || views.size() == 1
-                ? new Census(counts, views)
-                : count(Set.of(0), isNew);
-    }
-
-    private static int classOf(int[] known, BookTable.Rows row, LongPredicate isNew) {
-        return row != null && known[0] != CoverRule.UNKNOWN && isNew.test(row.position())
-                ? CoverRule.NEVER_SERVED
-                : known[0];
+        return counts.size() < 2 * MOST_ATOMS || views.size() == 1 ? new Census(counts, views) : count(Set.of(0), isNew);
     }
 
     /**
@@ -148,11 +176,16 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
      *
      * @param batchOf tells its rows' batches apart, by their positions
      */
-    RowSource assuming(List<Partition> served, BookTable earlier, LongUnaryOperator batchOf) {
+    RowSource assuming(List<Partition> served, DataVersion version, BookTable rows, LongUnaryOperator batchOf) {
         List<Partition> kept = partitions.stream()
                 .filter(partition -> served.contains(partition) || columnOf(partition.name) >= 0)
                 .toList();
-        return rewritten(earlier, kept, served, batchOf, (known, _) -> true);
+        return rewritten(version, rows, kept, served, (known, row) -> {
+            if (stored.isEmpty() && row != null) {
+                known.all[0] = CoverRule.with(known.all[0], 0, batchOf.applyAsLong(row.position()));
+            }
+            return true;
+        });
     }
 
     /**
@@ -160,19 +193,25 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
      *
      * @param erases whether the keys that the version lacks must go. A group that had one is then forgotten
      */
-    RowSource serving(List<Partition> served, LongPredicate isNew, boolean erases) throws IOException {
-        Set<List<Integer>> forgotten = new HashSet<>();
+    RowSource serving(List<Partition> served, DataVersion version, LongPredicate isNew, boolean erases)
+            throws IOException {
+        int[] ofGroups = IntStream.range(0, partitions.size()).map(Known::group).toArray();
+        Set<List<Long>> forgotten = new HashSet<>();
         if (erases) {
-            walk(groups.book(), (_, known, row) -> {
-                for (int column = 1; row == null && column < known.length; column++) {
-                    forgotten.add(List.of(column, known[column]));
-                }
-            });
+            walk(groups.book(), (_, known, row) -> IntStream.of(ofGroups)
+                    .filter(_ -> row == null)
+                    .forEach(at -> forgotten.add(List.of((long) at, known.all[at]))));
         }
-        return rewritten(groups.book(), partitions, served, _ -> 0, (known, row) -> {
-            known[0] = row == null ? CoverRule.UNKNOWN : classOf(known, row, isNew);
-            for (int column = 1; erases && column < known.length; column++) {
-                known[column] = forgotten.contains(List.of(column, known[column])) ? 0 : known[column];
+        return rewritten(version, groups.book(), partitions, served, (known, row) -> {
+            known.renew(row, isNew);
+            for (int at = 0; erases && at < ofGroups.length; at++) {
+                if (forgotten.contains(List.of((long) ofGroups[at], known.all[ofGroups[at]]))) {
+                    known.all[ofGroups[at]] = 0;
+                }
+            }
+            if (row == null && IntStream.of(ofGroups).allMatch(at -> known.all[at] == 0)) {
+                // It left before any view's version, so it can give no more cover.
+                known.setClasses(CoverRule.UNKNOWN);
             }
             return row != null || !erases;
         });
@@ -180,62 +219,55 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
 
     /** @param keeps may change what is known of a row */
     private RowSource rewritten(
-            BookTable version,
+            DataVersion version,
+            BookTable rows,
             List<Partition> kept,
             List<Partition> served,
-            LongUnaryOperator batchOf,
-            BiPredicate<int[], BookTable.Rows> keeps) {
-        List<String> names = Stream.concat(Stream.of(CLASS), kept.stream().map(Partition::name))
+            BiPredicate<Known, BookTable.Rows> keeps) {
+        List<String> names = Stream.concat(
+                        Stream.of(CLASS), kept.stream().flatMap(own -> Stream.of(own.name, own.name + THEN)))
                 .toList();
-        int[] keptAt =
-                kept.stream().mapToInt(own -> 1 + partitions.indexOf(own)).toArray();
-        int[] servedAt =
-                served.stream().mapToInt(own -> 1 + partitions.indexOf(own)).toArray();
+        int[] keptAt = kept.stream().mapToInt(partitions::indexOf).toArray();
+        int[] servedAt = served.stream().mapToInt(partitions::indexOf).toArray();
+        long[] salts = served.stream()
+                .mapToLong(own -> HexFormat.fromHexDigitsToLong(Sha256.hex(version + own.name), 0, 16))
+                .toArray();
         return RowSource.of(Schema.numeric(names), sink -> {
-            Map<Numbers, Integer> classes = new HashMap<>();
             double[] cells = new double[names.size()];
-            walk(version, (key, known, row) -> {
+            walk(rows, (key, known, row) -> {
                 if (!keeps.test(known, row)) {
                     return;
                 }
-                int[] sameClass = new int[2 + servedAt.length];
-                sameClass[0] = known[0];
-                sameClass[1] = row == null ? -1 : (int) batchOf.applyAsLong(row.position());
                 for (int at = 0; at < servedAt.length; at++) {
-                    known[servedAt[at]] =
-                            row == null ? 0 : served.get(at).groupOf.applyAsInt(row);
-                    sameClass[2 + at] = known[servedAt[at]];
+                    int group = row == null ? 0 : served.get(at).groupOf.applyAsInt(row);
+                    known.all[Known.group(servedAt[at])] = group;
+                    known.all[0] = group == 0 ? known.all[0] : CoverRule.with(known.all[0], salts[at], group);
                 }
-                boolean stays = known[0] == CoverRule.UNKNOWN
-                        || served.isEmpty()
-                        || (row == null && known[0] == CoverRule.NEVER_SERVED);
-                cells[0] = stays ? known[0] : numberOf(new Numbers(sameClass), classes);
+                IntStream.of(servedAt).forEach(at -> known.all[Known.classThen(at)] = known.all[0]);
+                cells[0] = (double) known.all[0];
                 for (int at = 0; at < keptAt.length; at++) {
-                    cells[1 + at] = known[keptAt[at]];
+                    cells[1 + 2 * at] = (double) known.all[Known.group(keptAt[at])];
+                    cells[2 + 2 * at] = (double) known.all[Known.classThen(keptAt[at])];
                 }
                 sink.accept(key, cells, 0);
             });
         });
     }
 
-    private static int numberOf(Numbers alike, Map<Numbers, Integer> classes) {
-        return classes.size() < MOST_CLASSES
-                ? classes.computeIfAbsent(alike, _ -> classes.size() + 1)
-                : classes.getOrDefault(alike, CoverRule.UNKNOWN);
-    }
-
-    /** Gives each key that the table or the version has, with its class and then its stored group in each partition. */
+    /** Gives each key that the table or the version has. */
     private void walk(BookTable version, Visitor visitor) throws IOException {
-        int[] columns = Stream.concat(Stream.of(CLASS), partitions.stream().map(Partition::name))
+        int[] columns = Stream.concat(
+                        Stream.of(CLASS), partitions.stream().flatMap(own -> Stream.of(own.name, own.name + THEN, "")))
                 .mapToInt(this::columnOf)
                 .toArray();
-        int[] known = new int[columns.length];
+        Known known = new Known(new long[columns.length]);
         try (BookTable.Rows row = version.rowsAs(groups.book(), groups.fields());
-                StoredRows.Cursor old =
-                        new StoredRows(stored.map(SegmentedTable::files).orElse(List.of())).from(0)) {
+                StoredRows.Cursor old = new StoredRows(
+                                stored.map(SegmentedTable::files).orElse(List.of()))
+                        .from(0)) {
             while (old.hasRow() || row.hasRow()) {
                 int order = old.hasRow() && row.hasRow() ? Long.compare(old.key(), row.key()) : old.hasRow() ? -1 : 1;
-                Arrays.setAll(known, at -> order > 0 || columns[at] < 0 ? 0 : (int) old.cell(columns[at]));
+                Arrays.setAll(known.all, at -> order > 0 || columns[at] < 0 ? 0 : (long) old.cell(columns[at]));
                 visitor.visit(order > 0 ? row.key() : old.key(), known, order < 0 ? null : row);
                 old.skip(order > 0 ? 0 : 1);
                 row.skip(order < 0 ? 0 : 1);

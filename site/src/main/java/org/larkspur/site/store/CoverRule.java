@@ -2,39 +2,47 @@ package org.larkspur.site.store;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * Decides whether the totals of some new groups may be served beside all that a site has served before: no combination of them may
  * rest on too few rows.
  *
- * <p>Rows that were in just the same served groups form a <i>class</i>, so earlier totals weigh them alike. A row <i>moves</i> if it was
- * never served, or if its new groups differ from those of most of its class. A combination that weighs a mover unlike the rest of its
- * class cannot cancel both. Now take movers that moved alike in all the other new groups. If one more group parts them, a combination
- * that uses it can cancel only one side. So it rests on at least the smaller sides, which are that group's <i>cover</i>. A group with
- * enough is set aside, and the others are judged without it. One whose total follows from the others' needs none.
+ * <p>Rows that were in just the same served groups form a <i>class</i>. Take a class as it was when the view was last served. One of its
+ * rows <i>moves</i> if its groups since then, the new ones too, differ from those of most of the class. So does a row that has arrived
+ * since. A combination that weighs a mover unlike the rest of its class cannot cancel both. Now take movers that moved alike in all
+ * groups but one. A combination that uses that one can cancel only those that it takes, or those that it does not. So it rests on at least
+ * the smaller sides, which are the group's <i>cover</i>. A group with enough is set aside, and the others are judged without it. One whose
+ * total follows from the others' needs none.
+ *
+ * <p>A class is named by the sum of a random mark for each of its groups, so rows moved alike if their names changed by the same amount.
  */
 final class CoverRule {
-    static final int NEVER_SERVED = 0;
+    static final long NEVER_SERVED = 0;
 
     /** Rows whose class is not known any more. They give no cover. */
-    static final int UNKNOWN = -1;
+    static final long UNKNOWN = -1;
+
+    /** A name must fit in a cell. */
+    private static final long NAMES = (1L << 52) - 1;
 
     private static final double ROUNDING = 1e-6;
 
-    /** Rows of one class that are in the same groups. */
-    record Atom(int ofClass, long rows) {}
+    /** Rows that are in the same groups, with their class now and when the view was last served. */
+    record Atom(long ofClass, long classThen, long rows) {}
 
     /** Rows that are in the groups of one atom, while most of their class are in those of another, its base. */
     private static final class Mover {
         private final int atom;
         private final int base;
         private double rows;
-        /** A hash of its moves in the groups that are still to be judged. It is 0 if it has none. */
+        /** The marks of its groups less those of its base's, without the groups that were set aside. */
         private long moves;
 
         Mover(int atom, int base, long moves) {
@@ -59,13 +67,40 @@ final class CoverRule {
         this.least = least;
     }
 
-    /** Empty if they may be served. Otherwise the most cover among those that have too little. */
-    OptionalLong shortCoverOf(List<BitSet> groups) {
-        List<BitSet> open = independentAmong(groups);
-        List<Long> marks = new ArrayList<>(
-                new SplittableRandom(0).longs(open.size()).boxed().toList());
+    /** The class of a row that is in one more group. */
+    static long with(long ofClass, long partition, long group) {
+        return ofClass == UNKNOWN ? UNKNOWN : (ofClass + markOf(partition, group)) & NAMES;
+    }
+
+    private static long markOf(long partition, long group) {
+        return new SplittableRandom(partition + group).nextLong();
+    }
+
+    /**
+     * Empty if one view's groups may be served. Otherwise the most cover among those that have too little.
+     *
+     * <p>Its parts add up to the whole book, so either one part or the whole follows from the rest. The first gives cover for the months
+     * in which the view has waited, and the second for a part from which rows only leave. Each is a proof.
+     *
+     * @param beside the groups of the views that the same version serves, the whole book's first
+     */
+    OptionalLong shortCoverOf(List<BitSet> groups, List<List<BitSet>> beside) {
+        OptionalLong cover = shortCoverAmong(Stream.concat(beside.stream(), Stream.of(groups)), groups);
+        return cover.isEmpty()
+                        || beside.isEmpty()
+                        || shortCoverAmong(Stream.concat(beside.stream().skip(1), Stream.of(groups)), groups)
+                                .isPresent()
+                ? cover
+                : OptionalLong.empty();
+    }
+
+    private OptionalLong shortCoverAmong(Stream<List<BitSet>> all, List<BitSet> judged) {
+        List<BitSet> open = independentAmong(all.flatMap(List::stream).toList());
+        List<Long> marks =
+                new ArrayList<>(new SplittableRandom(-1).longs(open.size()).boxed().toList());
         List<Mover> movers = moversIn(open, marks);
-        while (!open.isEmpty()) {
+        while (!Collections.disjoint(open, judged)) {
+            int before = open.size();
             double most = 0;
             for (int at = open.size() - 1; at >= 0; at--) {
                 double cover = coverOf(open.get(at), marks.get(at), movers) + ROUNDING;
@@ -73,10 +108,11 @@ final class CoverRule {
                     BitSet group = open.remove(at);
                     long mark = marks.remove(at);
                     movers.forEach(mover -> mover.moves -= mark * mover.moveIn(group));
+                } else if (judged.contains(open.get(at))) {
+                    most = Math.max(most, cover);
                 }
-                most = Math.max(most, cover);
             }
-            if (most < least) {
+            if (open.size() == before) {
                 return OptionalLong.of((long) most);
             }
         }
@@ -87,43 +123,44 @@ final class CoverRule {
         Map<Long, double[]> alike = new HashMap<>();
         for (Mover mover : movers) {
             int move = mover.moveIn(group);
-            alike.computeIfAbsent(mover.moves - mark * move, _ -> new double[3])[move + 1] += mover.rows;
+            alike.computeIfAbsent((mover.moves - mark * move) & NAMES, _ -> new double[3])[move + 1] += mover.rows;
         }
         double[] cover = {0};
-        alike.forEach((others, rows) -> cover[0] +=
-                rows[0] + rows[1] + rows[2] - (others == 0 ? rows[1] : Math.max(rows[1], Math.max(rows[0], rows[2]))));
+        alike.forEach((others, rows) -> {
+            double cancelled = others == 0 ? rows[1] : Math.max(rows[1], Math.max(rows[0], rows[2]));
+            cover[0] += rows[0] + rows[1] + rows[2] - cancelled;
+        });
         return cover[0];
     }
 
-    /** A class has no more movers than rows that they are measured against, since a combination could cancel the movers and not those. */
+    /** A class has no more movers than rows that they are measured against, since a combination could cancel those in their place. */
     private List<Mover> moversIn(List<BitSet> groups, List<Long> marks) {
-        long[] signatures = new long[atoms.size()];
+        long[] names = atoms.stream().mapToLong(Atom::ofClass).toArray();
         for (int at = 0; at < groups.size(); at++) {
             long mark = marks.get(at);
-            groups.get(at).stream().forEach(atom -> signatures[atom] += mark);
+            groups.get(at).stream().forEach(atom -> names[atom] += mark);
         }
-        Map<Integer, Map<Long, Mover>> classes = new HashMap<>();
+        Map<Long, Map<Long, Mover>> classes = new HashMap<>();
         for (int at = 0; at < atoms.size(); at++) {
+            Atom own = atoms.get(at);
             int atom = at;
-            classes.computeIfAbsent(atoms.get(at).ofClass, _ -> new HashMap<>())
-                            .computeIfAbsent(signatures[at], signature -> new Mover(atom, -1, signature))
-                            .rows +=
-                    (double) atoms.get(at).rows;
+            if (own.ofClass != UNKNOWN) {
+                Map<Long, Mover> kinds = classes.computeIfAbsent(own.classThen, _ -> new HashMap<>());
+                kinds.computeIfAbsent(names[at] & NAMES, name -> new Mover(atom, -1, name)).rows += (double) own.rows;
+            }
         }
-        classes.remove(UNKNOWN);
         Map<Long, Mover> pooled = new HashMap<>();
-        classes.forEach((ofClass, kinds) -> {
-            Mover base = ofClass == NEVER_SERVED
+        classes.forEach((then, kinds) -> {
+            Mover base = then == NEVER_SERVED
                     ? new Mover(-1, -1, 0)
                     : kinds.values().stream()
                             .reduce((one, other) -> other.rows > one.rows ? other : one)
                             .orElseThrow();
-            double others =
-                    kinds.values().stream().mapToDouble(kind -> kind.rows).sum() - base.rows;
-            double share = ofClass == NEVER_SERVED || others <= base.rows ? 1 : base.rows / others;
+            double others = kinds.values().stream().mapToDouble(kind -> kind.rows).sum() - base.rows;
+            double share = then == NEVER_SERVED || others <= base.rows ? 1 : base.rows / others;
             for (Mover kind : kinds.values()) {
-                pooled.computeIfAbsent(kind.moves - base.moves, moves -> new Mover(kind.atom, base.atom, moves)).rows +=
-                        share * kind.rows;
+                long moves = (kind.moves - base.moves) & NAMES;
+                pooled.computeIfAbsent(moves, _ -> new Mover(kind.atom, base.atom, moves)).rows += share * kind.rows;
             }
         });
         return List.copyOf(pooled.values());

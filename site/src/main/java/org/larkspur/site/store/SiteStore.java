@@ -322,6 +322,11 @@ public final class SiteStore implements AutoCloseable {
         versions.keep(count);
     }
 
+    /** Those that answer some view, the current one first. */
+    public List<DataVersion> inService() {
+        return versions.inService();
+    }
+
     public List<DataVersion> versions() {
         return versions.publications().stream().map(Publication::version).toList();
     }

@@ -141,14 +141,35 @@ class RollingBookTest {
         }
     }
 
-    /** Each step changes hundreds of rows. But the third version less the first would be the one loan that stayed, and the new year. */
+    /** Each month about 50 loans default and 20 defaults leave, so hardly a part has 50 of them in one. */
     @Test
-    void aBatchThatLeavesButForOneLoanIsNoCover() throws IOException {
+    void aViewGathersItsCoverOverTheMonthsInWhichTheWholeBookMovesOn() throws IOException {
+        site.start(book);
+        List<Integer> byYear = new ArrayList<>();
+        List<Integer> bySex = new ArrayList<>();
+        for (int month = 1; month <= 12; month++) {
+            book.keySet().removeIf(_ -> random.nextInt(50) == 0);
+            book.values().stream().filter(_ -> random.nextInt(60) == 0).forEach(row -> row[BAD] = 1);
+            add(100).values().forEach(row -> row[BAD] = 0);
+            site.publish(book);
+            byYear.addAll(site.state().contains("by year: serving") ? List.of(month) : List.of());
+            bySex.addAll(site.state().contains("by sex: serving") ? List.of(month) : List.of());
+        }
+
+        assertThat(List.of(byYear, bySex)).allSatisfy(months -> assertThat(months).hasSizeBetween(3, 8));
+    }
+
+    /** Each step changes hundreds of rows. But the third version less the first would be the one loan that stayed, and the new year. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBatchThatLeavesButForOneLoanIsNoCover(boolean hadClasses) throws IOException {
         site.declaresOutcome = false;
+        site.needsApprovals = hadClasses;
         book.values().forEach(row -> row[RollingSite.YEAR] = 0);
         site.start(book);
         add(500).values().forEach(row -> row[RollingSite.YEAR] = 0);
         site.publish(book);
+        site.needsApprovals = true;
         book.subMap(4001L, 4500L).clear();
         add(500);
         site.publish(book);
