@@ -1,14 +1,18 @@
-"""An erasure, done as the manual says, leaves the borrower's text on neither of a site's disks."""
+"""An erasure leaves the borrower's text on neither of a site's disks."""
 
 import json
 import os
 from contextlib import suppress
 from pathlib import Path
 
+import larkspur
 import numpy as np
 import pandas as pd
+import pytest
 
 from ...harness.cluster import eventually, running_cluster
+from .books import cluster_of, write
+from .test_library import POLICY
 
 RARE_EMPLOYER = "Quillfeather Dental Surgery"
 
@@ -43,3 +47,23 @@ def test_an_erased_borrowers_rare_value_is_in_no_file(tmp_path):
 
     left = files_with_the_employer(site)
     assert not left, f"the erased borrower's employer is in {left}"
+
+
+def test_erase_takes_effect_at_once_and_the_book_opens_again_with_new_loans(tmp_path):
+    book = pd.DataFrame({"income": np.random.default_rng(3).uniform(2e4, 9e4, 4300), "employer": ["Rail", "Mill"] * 2150})
+    book.loc[2777, "employer"] = RARE_EMPLOYER
+    with cluster_of(tmp_path, {"north": book[:2000], "south": book[2000:4000]}, POLICY | {"segments": {}, "derived": {}}) as cluster:
+        client, site = larkspur.connect(cluster.folder), cluster.folder / "nodes" / "south"
+        assert client.means("loans", "income").income.item() == pytest.approx(book[:4000].income.mean(), rel=1e-9)
+        before = client.jobs(limit=1)[0]
+        assert files_with_the_employer(site)
+
+        erased = cluster.command("publish", "--erase", "south", write(tmp_path / "less", book[2000:4000].drop(index=2777)))
+        assert "whole book: closed" in erased.stdout and not files_with_the_employer(site)
+        with pytest.raises(larkspur.errors.PolicyDenied, match="south"):
+            client.means("loans", "income")
+        with pytest.raises(larkspur.errors.VersionUnavailable):
+            before.repeat().result()
+
+        assert "whole book: serving" in cluster.command("publish", "--append", "south", write(tmp_path / "new", book[4000:])).stdout
+        assert client.means("loans", "income").income.item() == pytest.approx(book.drop(index=2777).income.mean(), rel=1e-9)

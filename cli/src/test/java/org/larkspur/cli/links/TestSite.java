@@ -1,5 +1,6 @@
 package org.larkspur.cli.links;
 
+import org.larkspur.site.store.PublishRequest;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -103,8 +104,17 @@ final class TestSite implements AutoCloseable {
 
     /** Call it before the first start. The site can then rebuild its store, at the price of an import. */
     void takeRowsFromAFile() throws IOException {
+        export(0);
+    }
+
+    void eraseAllBut(int edition) throws IOException {
+        export(edition);
+        store.publish(PublishRequest.of(sourceFolder(), PublishRequest.Mode.ERASE));
+    }
+
+    private void export(int edition) throws IOException {
         StringBuilder csv = new StringBuilder("key,a,b,c\n");
-        rows(0).sendTo((key, cells, at) ->
+        rows(edition).sendTo((key, cells, at) ->
                 csv.append("%d,%s,%s,%s\n".formatted(key, cells[at], cells[at + 1], cells[at + 2])));
         Files.writeString(Files.createDirectories(sourceFolder()).resolve(dataset.name() + ".csv"), csv);
     }
