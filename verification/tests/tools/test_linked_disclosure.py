@@ -200,7 +200,6 @@ def test_a_joined_logit_runs_on_a_fifth_of_the_rows(client):
     assert_allclose(model.coef_, exact.coef_, rtol=1e-9, atol=1e-10)
 
 
-@known_issue("J4: a range's changed values need new rows", symptom="has only 0 new rows")
 def test_a_partner_may_refresh_its_values(cluster, tmp_path):
     refreshed = BUREAU.assign(s0=BUREAU.s0 + np.random.default_rng(7).normal(0, 0.1, len(BUREAU)))
     published = cluster.command("publish", "credit", write(tmp_path / "next", bureau=refreshed), check=False)

@@ -53,7 +53,9 @@ def publish(cluster, tmp_path):
     def publish(site, day, rows, *flags, delivered=None):
         EXPORTS[site, day] = rows
         export = write(tmp_path / f"{site}-{day}", **{"bureau" if site == "credit" else "loans": rows if delivered is None else delivered})
-        return cluster.command("publish", "--as-of", day, *flags, site, export)
+        report = cluster.command("publish", "--as-of", day, *flags, site, export)
+        print(report.stdout, report.stderr)
+        return report
 
     return publish
 
@@ -128,14 +130,14 @@ def test_the_link_follows_dropped_rows(client, publish):
 
 
 def test_a_lenders_erasure_reaches_the_partner_at_once(client, publish):
-    earlier = client.job(larkspur.Ridge(client=client).fit("bureau", "s1", ["s0"]).result_.job_id)
+    earlier = client.job(larkspur.PCA(1, client=client).fit("bureau", columns=THEIRS).result_.job_id)
     loans = EXPORTS["south", DECEMBER]
     publish("south", MARCH, loans[loans.borrower != loans.borrower[loans.borrower.isin(BUREAU.borrower)].iloc[0]], "--erase")
 
     with pytest.raises(errors.VersionUnavailable):
         earlier.repeat().result()
     with pytest.raises((errors.TooFewRows, errors.PolicyDenied)):
-        larkspur.Ridge(client=client).fit("bureau", "s1", ["s0"])
+        larkspur.PCA(1, client=client).fit("bureau", columns=THEIRS)
     assert_ridge(client.without("south"))
 
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.site.store.Borrowers.BUREAU;
 import static org.larkspur.site.store.Borrowers.link;
 
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -169,8 +171,10 @@ class LinkingTest {
             }
             Snapshot before = store.current();
 
-            assertThatThrownBy(() -> store.publish(Map.of(BUREAU, withFlag(3500, 1))))
-                    .hasMessageContainingAll("bureau@north", "only 0 new rows");
+            // No row changes in both columns, so neither column's change hides the other's.
+            RowSource changed = table(3500, person -> person + person % 2, person -> person < 500 && person % 2 == 0 ? 1 : person % 2);
+            assertThatThrownBy(() -> store.publish(Map.of(BUREAU, changed)))
+                    .hasMessageContainingAll("bureau@north", "has 0 of 50");
             assertThat(store.current()).isSameAs(before);
 
             store.publish(Map.of(BUREAU, withFlag(3500, 0)));
@@ -191,11 +195,108 @@ class LinkingTest {
         }
     }
 
-    /** The keys are the borrowers. */
+    @Test
+    void newScoresForTheSamePeopleNeedNoNewRowsButKeepOnlyTheEdgesThatManyHaveCrossed() throws IOException {
+        needsApprovals = true;
+        try (SiteStore store = SiteStore.open(settings(), Map.of(BUREAU, withFlag(3000, 0)))) {
+            link(store, "north", IntStream.range(0, 1000));
+
+            store.publish(Map.of(BUREAU, withFlag(3000, 60)));
+            assertThat(historyIn(store)).isEqualTo(RowHistory.FIRST.withEdges(Map.of("score", new Crossings.Span(49, 1010))));
+
+            store.publish(Map.of(BUREAU, withFlag(3000, 61)));
+            assertThat(historyIn(store).edges()).containsEntry("score", Crossings.Span.NONE);
+        }
+        try (SiteStore store = open()) {
+            assertThat(historyIn(store).edges()).containsEntry("score", Crossings.Span.NONE);
+        }
+    }
+
+    @Test
+    void onlyThePeopleWithNewScoresHideThemAndTheyHideNoEarlierChange() throws IOException {
+        needsApprovals = true;
+        try (SiteStore store = SiteStore.open(settings(), Map.of(BUREAU, withFlag(3000, 0)))) {
+            link(store, "north", IntStream.range(0, 1000));
+            link(store, "north", IntStream.range(0, 1200));
+
+            store.publish(Map.of(BUREAU, table(3000, person -> person + 100 * (person % 2), person -> person % 2)));
+            assertThat(historyIn(store).arrivals())
+                    .isEqualTo(LongStream.range(500, 600).map(half -> 2 * half + 1).boxed().toList());
+        }
+    }
+
+    @Test
+    void newScoresDoNotHideAFewPeopleWhoComeWithThem() throws IOException {
+        needsApprovals = true;
+        try (SiteStore store = SiteStore.open(settings(), Map.of(BUREAU, withFlag(3000, 0)))) {
+            link(store, "north", IntStream.range(2000, 3003));
+
+            assertThatThrownBy(() -> store.publish(Map.of(BUREAU, withFlag(3500, 60))))
+                    .hasMessageContainingAll("TOO_FEW_ROWS", "bureau@north");
+        }
+    }
+
+    @Test
+    void aRangeStaysForAsLongAsItsLenderServesThatVersion() throws IOException {
+        SiteId south = new SiteId("south");
+        DataVersion first = new DataVersion("v" + SOUTH.length);
+        int[] more = IntStream.concat(IntStream.of(SOUTH), IntStream.range(6000, 6100)).toArray();
+        IntPredicate kept = person -> person % 5 > 0;
+        try (SiteStore store = linked()) {
+            link(store, "south", IntStream.of(more), "", first);
+            store.publishAndReport(export("fewer", kept), DroppedRows.ALLOW);
+        }
+        OrphanedFiles.delete(new Disks(root).state(), Set.of());
+
+        try (SiteStore store = open()) {
+            Set<SiteId> included = Set.of(south, new SiteId("west"));
+            assertThat(cellsOf(store.current())).containsExactly(leftJoin(kept, NORTH, more, WEST));
+            try (Pin pin = store.pin(store.current().versionAmong(included, Map.of(south, first))).orElseThrow()) {
+                assertThat(cellsOf(pin.snapshot())).containsExactly(leftJoin(kept, SOUTH, WEST));
+                assertThat(cellsOf(pin.snapshot().byLender().get(south))).containsExactly(leftJoin(kept, SOUTH));
+            }
+            assertThat(store.pin(store.current().version().narrowedTo("a"))).as("both of one lender's").isEmpty();
+
+            store.linking().follow(south, LenderVersions.only(new DataVersion("v" + more.length)));
+            assertThat(store.current().versionAmong(included, Map.of(south, first)))
+                    .isEqualTo(store.current().versionAmong(included, Map.of()));
+        }
+    }
+
+    @Test
+    void versionsAreLinkedOldestFirstAndOneThatWasPassedOverStaysSo() throws IOException {
+        List<DataVersion> served = Stream.of("v1", "v" + SOUTH.length, "v2", "v3").map(DataVersion::new).toList();
+        try (SiteStore store = linked()) {
+            assertThat(store.linking().lacking(BUREAU, new SiteId("south"), Disks.LOANS, new LenderVersions(served, "")))
+                    .isEqualTo(served.subList(2, 4));
+        }
+    }
+
+    @Test
+    void aLendersErasureTakesItsRangeOutOfEveryVersionBeforeItIsLinkedAgain() throws IOException {
+        try (SiteStore store = linked()) {
+            store.keepOldVersions(2);
+            store.linking().follow(new SiteId("south"), new LenderVersions(List.of(new DataVersion("later")), "erasure"));
+
+            assertThat(store.versions()).hasSize(1);
+            assertThat(cellsOf(store.current())).containsExactly(leftJoin(KNOWN, NORTH, WEST));
+            assertThat(store.current().links().lacksRangeFor(Set.of(new SiteId("south")), Set.of(BUREAU))).isTrue();
+        }
+    }
+
+    private static RowHistory historyIn(SiteStore store) {
+        return store.current().tables().get(BUREAU).history();
+    }
+
     private static RowSource withFlag(int people, double shift) {
+        return table(people, person -> person + shift, person -> person % 2);
+    }
+
+    /** The keys are the borrowers. */
+    private static RowSource table(int people, IntToDoubleFunction score, IntToDoubleFunction flag) {
         return RowSource.of(Schema.numeric(List.of("score", "flag")), sink -> {
             for (int person = 0; person < people; person++) {
-                sink.accept(person, new double[] {person + shift, person % 2}, 0);
+                sink.accept(person, new double[] {score.applyAsDouble(person), flag.applyAsDouble(person)}, 0);
             }
         });
     }
