@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 from contextlib import suppress
 from pathlib import Path
 
@@ -13,10 +14,10 @@ from ...harness.cluster import eventually, running_cluster
 RARE_EMPLOYER = "Quillfeather Dental Surgery"
 
 
-def files_with_the_employer(site):
+def files_with_the_employer(site, disks=("state", "marks")):
     """A running site may delete files and folders meanwhile."""
     left = []
-    for disk in "state", "marks":
+    for disk in disks:
         for folder, _, names in os.walk(site / disk):
             for name in names:
                 with suppress(FileNotFoundError):
@@ -43,3 +44,27 @@ def test_an_erased_borrowers_rare_value_is_in_no_file(tmp_path):
 
     left = files_with_the_employer(site)
     assert not left, f"the erased borrower's employer is in {left}"
+
+
+def test_an_erasure_is_complete_at_once_and_the_site_publishes_on_after_it_loses_its_marks(tmp_path):
+    book = pd.DataFrame({"income": np.random.default_rng(3).uniform(2e4, 9e4, 2400), "employer": ["Rail", "Mill"] * 1200})
+    book.loc[777, "employer"] = RARE_EMPLOYER
+    for name, rows in ("data/north", book[:2000]), ("next", book[:2200].drop(index=777)), ("more", book[2200:]):
+        (tmp_path / name).mkdir(parents=True)
+        rows.to_csv(tmp_path / name / "loans.csv", index_label="key")
+    with running_cluster(tmp_path / "run", tmp_path / "data", rtt_ms=1, as_of="2025-01-31") as cluster:
+        site = cluster.folder / "nodes" / "north"
+        cluster.command("publish", "--erase", "--dry-run", "north", tmp_path / "next")
+        assert files_with_the_employer(site, ["source"])
+
+        cluster.command("publish", "--erase", "north", tmp_path / "next")
+        assert not files_with_the_employer(site, ["."])
+        assert RARE_EMPLOYER in (tmp_path / "data" / "north" / "loans.csv").read_text()
+        assert cluster.run('write(nrow(read("loans")), "rows")', {}).job["as_of"] == {"north": "2025-01-31"}
+
+        cluster.kill("north")
+        shutil.rmtree(site / "marks")
+        (site / "marks" / "store").mkdir(parents=True)
+        cluster.command("start", "north")
+        cluster.command("publish", "--append", "north", tmp_path / "more")
+        assert cluster.run('write(nrow(read("loans")), "rows")', {}).outputs["rows"] == 2399

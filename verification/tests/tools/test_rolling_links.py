@@ -53,9 +53,7 @@ def publish(cluster, tmp_path):
     def publish(site, day, rows, *flags, delivered=None):
         EXPORTS[site, day] = rows
         export = write(tmp_path / f"{site}-{day}", **{"bureau" if site == "credit" else "loans": rows if delivered is None else delivered})
-        report = cluster.command("publish", "--as-of", day, *flags, site, export)
-        print(report.stdout, report.stderr)
-        return report
+        return cluster.command("publish", "--as-of", day, *flags, site, export)
 
     return publish
 
@@ -93,8 +91,9 @@ def assert_models(client, **dates):
 
 
 def test_a_view_that_waits_is_joined_at_its_own_version(client, publish):
-    added = batch("north", 1500, 0.01, first=10_000, among=slice(20_000, 23_000))
-    report = publish("north", JANUARY, pd.concat([EXPORTS["north", DECEMBER], added]), "--append", delivered=added)
+    """Only short loans come and go."""
+    added, old = batch("north", 1500, 0, first=10_000, among=slice(20_000, 23_000)), EXPORTS["north", DECEMBER]
+    report = publish("north", JANUARY, pd.concat([old[(old.term == "long") | (old.key > 1500)], added]), "--allow-dropped-rows")
 
     assert "by term: still serving 2024-12-31" in report.stdout and not report.stderr
     assert_models(client, north=JANUARY)
@@ -154,6 +153,6 @@ def test_a_partners_erasure_closes_only_the_range_that_had_the_person(client, pu
     person = known.borrower[known.borrower.isin(EXPORTS["west", DECEMBER].borrower) & ~known.borrower.isin(elsewhere)].iloc[0]
     publish("credit", APRIL, known[known.borrower != person], "--erase")
 
-    with pytest.raises((errors.TooFewRows, errors.PolicyDenied)):
+    with pytest.raises(errors.KeyMismatch, match="west"):
         larkspur.Ridge(client=client).fit("loans", "margin", COLUMNS)
     assert_ridge(client.without("west"), credit=APRIL)

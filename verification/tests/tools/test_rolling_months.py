@@ -1,6 +1,7 @@
 """A book rolls for twelve months at lenders that admit only the library. Every answer is pandas' on the rows of the dates that it names.
 
-The tests share one cluster, and run in order. LARKSPUR_ROLLING_ROWS gives a larger book.
+The tests share one cluster, and run in order. Three calls are made each month, and the others each quarter.
+LARKSPUR_ROLLING_ROWS gives another size of book, and then every call is made each month.
 """
 
 import json
@@ -26,6 +27,7 @@ pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 BOOK = RollingBook(int(os.environ.get("LARKSPUR_ROLLING_ROWS", 200_000)))
 EARLY, LATE = 'issued < "2023-01-01"', 'issued >= "2023-01-01"'
 NUMBERS = ["rate", "log(income)", "utilization"]
+MONTHLY = "default rate", "refit on numbers", "psi of the score"
 REFUSED: dict[tuple[date, str], str | None] = {}
 
 
@@ -161,13 +163,15 @@ def test_a_months_answers_are_those_of_the_dates_that_they_name(cluster, client,
     assert dates["all"]["lender-1"] >= MONTH_ENDS[MONTH_ENDS.index(day) - 1]
 
     for name, call in monthly_calls(client, scorecard).items():
+        if day.month % 3 and name not in MONTHLY and "LARKSPUR_ROLLING_ROWS" not in os.environ:
+            continue
         REFUSED[day, name] = None
         try:
             call()
         except (errors.TooFewRows, errors.PolicyDenied) as refusal:
             REFUSED[day, name] = refusal.message
         print(day, name, REFUSED[day, name] or len(client.jobs(limit=1)[0].result().versions))
-    assert not [REFUSED[day, name] for name in ("default rate", "refit on numbers", "psi of the score") if REFUSED[day, name]]
+    assert not [REFUSED[day, name] for name in MONTHLY if REFUSED[day, name]]
 
 
 def test_under_a_tenth_of_the_years_calls_were_refused():

@@ -62,11 +62,16 @@ public final class PublishOptions {
         return dryRun;
     }
 
-    /** @param serving how the report begins, unless this was a dry run */
+    public boolean erases() {
+        return erase && !dryRun;
+    }
+
+    /** @param serving how the report begins if the publication has taken effect */
     public void report(String serving, Published published) {
         PrintWriter out = command.commandLine().getOut();
-        out.println((dryRun ? "A dry run: nothing has changed. Without it, the site would serve" : serving)
-                + " version " + published.version() + ".");
+        String state = published.waits() ? "Still serving" : serving;
+        out.println((dryRun ? "A dry run: nothing has changed. Without it, the site would serve" : state) + " version "
+                + published.version() + ".");
         out.println(published.summary());
     }
 

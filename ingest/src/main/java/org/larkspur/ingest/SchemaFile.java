@@ -63,7 +63,7 @@ public record SchemaFile(
     static final String ANY = "*";
 
     static final String SHARED = ".schema.json";
-    static final String RARE = ".rare.json";
+    public static final String RARE = ".rare.json";
 
     private static final int LEVELS_SHOWN = 12;
     static final ObjectMapper JSON = JsonMapper.builder()

@@ -12,6 +12,7 @@ import org.larkspur.cli.Exit;
 import org.larkspur.cli.PublishOptions;
 import org.larkspur.cli.client.ApiClient;
 import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.SourceFiles;
 import org.larkspur.site.SiteConfig;
 import org.larkspur.site.store.Published;
 
@@ -33,6 +34,11 @@ record PublishVersion(RunFolder folder, ClusterLayout layout, String site) {
         try {
             Published published =
                     options.publish(SiteConfig.read(folder.node(site).config()), source);
+            if (options.erases()) {
+                RetainedSources.forget(
+                        SourceFiles.in(source.orElseThrow()).keySet(),
+                        folder.node(site).source());
+            }
             if (!options.isDryRun()) {
                 awaitAnnouncement(published.version());
             }

@@ -7,11 +7,15 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.cli.DataFile;
+import org.larkspur.cli.Folders;
+import org.larkspur.ingest.SchemaFile;
 import org.larkspur.ingest.SourceFiles;
 
 /** A site's {@code source_dir}: the files that it first imports, beside their schemas. The site copies them from there. */
@@ -28,6 +32,17 @@ final class RetainedSources {
             } catch (IOException | UnsupportedOperationException otherFileSystem) {
                 Files.copy(part, kept);
             }
+        }
+    }
+
+    /** After an erasure. The owner's own files stay, and so does each schema, which has no rare value. */
+    static void forget(Set<DatasetName> datasets, Path folder) throws IOException {
+        for (DatasetName dataset : datasets) {
+            Optional<Path> source = SourceFiles.find(folder, dataset);
+            if (source.isPresent()) {
+                Folders.delete(source.get());
+            }
+            Files.deleteIfExists(folder.resolve(dataset + SchemaFile.RARE));
         }
     }
 

@@ -1,6 +1,5 @@
 package org.larkspur.site.policy;
 
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -12,6 +11,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
@@ -44,8 +44,7 @@ public final class CertificateFiles {
     }
 
     public static CertificateFiles in(SiteStore store) {
-        CertificateFiles files = new CertificateFiles(
-                store.folder().resolve("certified"), store::inService);
+        CertificateFiles files = new CertificateFiles(store.folder().resolve("certified"), store::inService);
         files.dropOldVersions();
         store.onPublish(files::dropOldVersions);
         return files;
@@ -84,7 +83,9 @@ public final class CertificateFiles {
         }
         try (DirectoryStream<Path> all = Files.newDirectoryStream(folder)) {
             for (Path file : all) {
-                if (current.get().stream().map(CertificateFiles::prefixOf).noneMatch(file.getFileName().toString()::startsWith)) {
+                if (current.get().stream()
+                        .map(CertificateFiles::prefixOf)
+                        .noneMatch(file.getFileName().toString()::startsWith)) {
                     Files.delete(file);
                 }
             }

@@ -1,6 +1,5 @@
 package org.larkspur.site.store;
 
-import org.larkspur.algebra.id.DataVersion;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +17,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Sha256;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.site.store.ClassTable.Partition;
 import org.larkspur.site.store.Covers.Copies;
@@ -267,7 +267,8 @@ final class BookChange {
                 TableId table = site.side()
                         .write(
                                 datasets.getFirst(),
-                                classes.assuming(unrecorded.get(version), version.version(), bookIn(version), history::batchOf));
+                                classes.assuming(
+                                        unrecorded.get(version), version.version(), bookIn(version), history::batchOf));
                 classes = new ClassTable(Optional.of(site.directory().table(table)), groups, classes.partitions());
             }
         }

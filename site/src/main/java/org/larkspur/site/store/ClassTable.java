@@ -131,7 +131,8 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
                 Map<Long, BitSet> members = new TreeMap<>();
                 int atom = 0;
                 for (Known known : counts.keySet()) {
-                    members.computeIfAbsent(known.all[column], _ -> new BitSet()).set(atom++);
+                    members.computeIfAbsent(known.all[column], _ -> new BitSet())
+                            .set(atom++);
                 }
                 members.remove(0L);
                 all.addAll(members.values());
@@ -142,7 +143,9 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
 
     /** Those that the stored table has no column for. */
     List<Partition> unrecorded() {
-        return partitions.stream().filter(partition -> columnOf(partition.name) < 0).toList();
+        return partitions.stream()
+                .filter(partition -> columnOf(partition.name) < 0)
+                .toList();
     }
 
     /**
@@ -168,7 +171,9 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
                 counts.merge(new Known(known.all.clone()), 1L, Long::sum);
             }
         });
-        return counts.size() < 2 * MOST_ATOMS || views.size() == 1 ? new Census(counts, views) : count(Set.of(0), isNew);
+        return counts.size() < 2 * MOST_ATOMS || views.size() == 1
+                ? new Census(counts, views)
+                : count(Set.of(0), isNew);
     }
 
     /**
@@ -198,9 +203,11 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
         int[] ofGroups = IntStream.range(0, partitions.size()).map(Known::group).toArray();
         Set<List<Long>> forgotten = new HashSet<>();
         if (erases) {
-            walk(groups.book(), (_, known, row) -> IntStream.of(ofGroups)
-                    .filter(_ -> row == null)
-                    .forEach(at -> forgotten.add(List.of((long) at, known.all[at]))));
+            walk(
+                    groups.book(),
+                    (_, known, row) -> IntStream.of(ofGroups)
+                            .filter(_ -> row == null)
+                            .forEach(at -> forgotten.add(List.of((long) at, known.all[at]))));
         }
         return rewritten(version, groups.book(), partitions, served, (known, row) -> {
             known.renew(row, isNew);
@@ -262,9 +269,8 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
                 .toArray();
         Known known = new Known(new long[columns.length]);
         try (BookTable.Rows row = version.rowsAs(groups.book(), groups.fields());
-                StoredRows.Cursor old = new StoredRows(
-                                stored.map(SegmentedTable::files).orElse(List.of()))
-                        .from(0)) {
+                StoredRows.Cursor old =
+                        new StoredRows(stored.map(SegmentedTable::files).orElse(List.of())).from(0)) {
             while (old.hasRow() || row.hasRow()) {
                 int order = old.hasRow() && row.hasRow() ? Long.compare(old.key(), row.key()) : old.hasRow() ? -1 : 1;
                 Arrays.setAll(known.all, at -> order > 0 || columns[at] < 0 ? 0 : (long) old.cell(columns[at]));

@@ -96,8 +96,8 @@ final class CoverRule {
 
     private OptionalLong shortCoverAmong(Stream<List<BitSet>> all, List<BitSet> judged) {
         List<BitSet> open = independentAmong(all.flatMap(List::stream).toList());
-        List<Long> marks =
-                new ArrayList<>(new SplittableRandom(-1).longs(open.size()).boxed().toList());
+        List<Long> marks = new ArrayList<>(
+                new SplittableRandom(-1).longs(open.size()).boxed().toList());
         List<Mover> movers = moversIn(open, marks);
         while (!Collections.disjoint(open, judged)) {
             int before = open.size();
@@ -156,7 +156,8 @@ final class CoverRule {
                     : kinds.values().stream()
                             .reduce((one, other) -> other.rows > one.rows ? other : one)
                             .orElseThrow();
-            double others = kinds.values().stream().mapToDouble(kind -> kind.rows).sum() - base.rows;
+            double others =
+                    kinds.values().stream().mapToDouble(kind -> kind.rows).sum() - base.rows;
             double share = then == NEVER_SERVED || others <= base.rows ? 1 : base.rows / others;
             for (Mover kind : kinds.values()) {
                 long moves = (kind.moves - base.moves) & NAMES;

@@ -10,6 +10,13 @@ import org.larkspur.algebra.id.DatasetName;
 
 /** @param summary for the owner: a line for each dataset, with its rows before and after, and the files that were not read */
 public record Published(DataVersion version, String summary) {
+    private static final String WAITS = "These rows are stored, and wait for further changes before they are served.";
+
+    /** If so, the version is the one that served before. */
+    public boolean waits() {
+        return summary.lines().anyMatch(WAITS::equals);
+    }
+
     /**
      * @param served the current version afterwards
      * @param read how many rows the folder has for each of its datasets
@@ -38,9 +45,7 @@ public record Published(DataVersion version, String summary) {
         if (!strays.isEmpty()) {
             lines.add("Not read: " + String.join(", ", strays));
         }
-        ready.lack()
-                .ifPresent(
-                        _ -> lines.add("These rows are stored, and wait for further changes before they are served."));
+        ready.lack().ifPresent(_ -> lines.add(WAITS));
         views.forEach(view -> lines.add(view.line()));
         return new Published(served, String.join("\n", lines));
     }

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.site.store.Borrowers.BUREAU;
 import static org.larkspur.site.store.Borrowers.link;
 
-import java.util.function.IntToDoubleFunction;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -19,10 +17,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,7 +172,8 @@ class LinkingTest {
             Snapshot before = store.current();
 
             // No row changes in both columns, so neither column's change hides the other's.
-            RowSource changed = table(3500, person -> person + person % 2, person -> person < 500 && person % 2 == 0 ? 1 : person % 2);
+            RowSource changed = table(
+                    3500, person -> person + person % 2, person -> person < 500 && person % 2 == 0 ? 1 : person % 2);
             assertThatThrownBy(() -> store.publish(Map.of(BUREAU, changed)))
                     .hasMessageContainingAll("bureau@north", "has 0 of 50");
             assertThat(store.current()).isSameAs(before);
@@ -202,7 +203,8 @@ class LinkingTest {
             link(store, "north", IntStream.range(0, 1000));
 
             store.publish(Map.of(BUREAU, withFlag(3000, 60)));
-            assertThat(historyIn(store)).isEqualTo(RowHistory.FIRST.withEdges(Map.of("score", new Crossings.Span(49, 1010))));
+            assertThat(historyIn(store))
+                    .isEqualTo(RowHistory.FIRST.withEdges(Map.of("score", new Crossings.Span(49, 1010))));
 
             store.publish(Map.of(BUREAU, withFlag(3000, 61)));
             assertThat(historyIn(store).edges()).containsEntry("score", Crossings.Span.NONE);
@@ -221,7 +223,10 @@ class LinkingTest {
 
             store.publish(Map.of(BUREAU, table(3000, person -> person + 100 * (person % 2), person -> person % 2)));
             assertThat(historyIn(store).arrivals())
-                    .isEqualTo(LongStream.range(500, 600).map(half -> 2 * half + 1).boxed().toList());
+                    .isEqualTo(LongStream.range(500, 600)
+                            .map(half -> 2 * half + 1)
+                            .boxed()
+                            .toList());
         }
     }
 
@@ -240,7 +245,8 @@ class LinkingTest {
     void aRangeStaysForAsLongAsItsLenderServesThatVersion() throws IOException {
         SiteId south = new SiteId("south");
         DataVersion first = new DataVersion("v" + SOUTH.length);
-        int[] more = IntStream.concat(IntStream.of(SOUTH), IntStream.range(6000, 6100)).toArray();
+        int[] more = IntStream.concat(IntStream.of(SOUTH), IntStream.range(6000, 6100))
+                .toArray();
         IntPredicate kept = person -> person % 5 > 0;
         try (SiteStore store = linked()) {
             link(store, "south", IntStream.of(more), "", first);
@@ -251,11 +257,14 @@ class LinkingTest {
         try (SiteStore store = open()) {
             Set<SiteId> included = Set.of(south, new SiteId("west"));
             assertThat(cellsOf(store.current())).containsExactly(leftJoin(kept, NORTH, more, WEST));
-            try (Pin pin = store.pin(store.current().versionAmong(included, Map.of(south, first))).orElseThrow()) {
+            try (Pin pin = store.pin(store.current().versionAmong(included, Map.of(south, first)))
+                    .orElseThrow()) {
                 assertThat(cellsOf(pin.snapshot())).containsExactly(leftJoin(kept, SOUTH, WEST));
                 assertThat(cellsOf(pin.snapshot().byLender().get(south))).containsExactly(leftJoin(kept, SOUTH));
             }
-            assertThat(store.pin(store.current().version().narrowedTo("a"))).as("both of one lender's").isEmpty();
+            assertThat(store.pin(store.current().version().narrowedTo("a")))
+                    .as("both of one lender's")
+                    .isEmpty();
 
             store.linking().follow(south, LenderVersions.only(new DataVersion("v" + more.length)));
             assertThat(store.current().versionAmong(included, Map.of(south, first)))
@@ -265,9 +274,12 @@ class LinkingTest {
 
     @Test
     void versionsAreLinkedOldestFirstAndOneThatWasPassedOverStaysSo() throws IOException {
-        List<DataVersion> served = Stream.of("v1", "v" + SOUTH.length, "v2", "v3").map(DataVersion::new).toList();
+        List<DataVersion> served = Stream.of("v1", "v" + SOUTH.length, "v2", "v3")
+                .map(DataVersion::new)
+                .toList();
         try (SiteStore store = linked()) {
-            assertThat(store.linking().lacking(BUREAU, new SiteId("south"), Disks.LOANS, new LenderVersions(served, "")))
+            assertThat(store.linking()
+                            .lacking(BUREAU, new SiteId("south"), Disks.LOANS, new LenderVersions(served, "")))
                     .isEqualTo(served.subList(2, 4));
         }
     }
@@ -276,11 +288,13 @@ class LinkingTest {
     void aLendersErasureTakesItsRangeOutOfEveryVersionBeforeItIsLinkedAgain() throws IOException {
         try (SiteStore store = linked()) {
             store.keepOldVersions(2);
-            store.linking().follow(new SiteId("south"), new LenderVersions(List.of(new DataVersion("later")), "erasure"));
+            store.linking()
+                    .follow(new SiteId("south"), new LenderVersions(List.of(new DataVersion("later")), "erasure"));
 
             assertThat(store.versions()).hasSize(1);
             assertThat(cellsOf(store.current())).containsExactly(leftJoin(KNOWN, NORTH, WEST));
-            assertThat(store.current().links().lacksRangeFor(Set.of(new SiteId("south")), Set.of(BUREAU))).isTrue();
+            assertThat(store.current().links().lacksRangeFor(Set.of(new SiteId("south")), Set.of(BUREAU)))
+                    .isTrue();
         }
     }
 

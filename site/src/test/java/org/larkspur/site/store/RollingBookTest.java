@@ -156,7 +156,8 @@ class RollingBookTest {
             bySex.addAll(site.state().contains("by sex: serving") ? List.of(month) : List.of());
         }
 
-        assertThat(List.of(byYear, bySex)).allSatisfy(months -> assertThat(months).hasSizeBetween(3, 8));
+        assertThat(List.of(byYear, bySex))
+                .allSatisfy(months -> assertThat(months).hasSizeBetween(3, 8));
     }
 
     /** Each step changes hundreds of rows. But the third version less the first would be the one loan that stayed, and the new year. */
