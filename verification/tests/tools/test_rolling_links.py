@@ -25,10 +25,10 @@ SHORT = 'term == "short"'
 
 def batch(lender, rows, long_share, **options):
     loans = loans_of(lender, rows, **options)
-    return loans.assign(term=np.where(np.random.default_rng(rows).random(rows) < long_share, "long", "short"))
+    return loans.assign(term=np.random.default_rng(rows).choice(["long", "medium", "short"], rows, p=[long_share, 0.5 - long_share, 0.5]))
 
 
-EXPORTS = {(lender, DECEMBER): batch(lender, rows, 0.4) for lender, rows in LENDERS.items()}
+EXPORTS = {(lender, DECEMBER): batch(lender, rows, 0.25) for lender, rows in LENDERS.items()}
 EXPORTS["credit", DECEMBER] = BUREAU[["borrower", *THEIRS]]
 
 
@@ -91,9 +91,9 @@ def assert_models(client, **dates):
 
 
 def test_a_view_that_waits_is_joined_at_its_own_version(client, publish):
-    """Only short loans come and go."""
-    added, old = batch("north", 1500, 0, first=10_000, among=slice(20_000, 23_000)), EXPORTS["north", DECEMBER]
-    report = publish("north", JANUARY, pd.concat([old[(old.term == "long") | (old.key > 1500)], added]), "--allow-dropped-rows")
+    """Only a few long loans come."""
+    added, old = batch("north", 1500, 0.01, first=10_000, among=slice(20_000, 23_000)), EXPORTS["north", DECEMBER]
+    report = publish("north", JANUARY, pd.concat([old, added]), "--append", delivered=added)
 
     assert "by term: still serving 2024-12-31" in report.stdout and not report.stderr
     assert_models(client, north=JANUARY)
@@ -121,7 +121,7 @@ def test_a_repeat_has_the_ranges_of_its_first_run(client):
 
 
 def test_the_link_follows_dropped_rows(client, publish):
-    added = batch("north", 3000, 0.4, first=20_000, among=slice(23_000, 28_000))
+    added = batch("north", 3000, 0.25, first=20_000, among=slice(23_000, 28_000))
     publish("north", FEBRUARY, pd.concat([EXPORTS["north", JANUARY][700:], added]), "--allow-dropped-rows")
 
     assert_models(client, north=FEBRUARY)
@@ -141,7 +141,7 @@ def test_a_lenders_erasure_reaches_the_partner_at_once(client, publish):
 
 
 def test_the_lender_is_joined_again_with_its_next_loans(client, publish):
-    added = batch("south", 3000, 0.4, first=20_000, among=slice(28_000, 33_000))
+    added = batch("south", 3000, 0.25, first=20_000, among=slice(28_000, 33_000))
     publish("south", APRIL, pd.concat([EXPORTS["south", MARCH], added]), "--append", delivered=added)
 
     assert_models(client, south=APRIL)

@@ -46,6 +46,16 @@ record LinkedRange(StoreSettings settings, TableDirectory directory, TableImport
                 .toList();
     }
 
+    /** For the owner: the lenders whose ranges an erasure has closed, if any. */
+    static Optional<String> closedIn(Publication publication, DatasetName dataset) {
+        return allOf(publication, dataset).stream()
+                .filter(Part::isClosed)
+                .map(range -> range.people().link().orElseThrow().lender().name())
+                .distinct()
+                .reduce((some, other) -> some + ", " + other)
+                .map("an erasure has closed the rows of %s until enough new people are found"::formatted);
+    }
+
     private static DatasetName nameOf(People.Link link) {
         return new DatasetName(link.dataset() + "@" + link.lender() + (link.slot() > 0 ? "@" + link.slot() : "")
                 + (link.isList() ? "@people" : ""));
