@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.algebra.ByteSize;
 import org.larkspur.cli.CommandFailure;
-import org.larkspur.cli.Dates;
+import org.larkspur.cli.DateOption;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.analyst.AnchorCommand;
 import org.larkspur.cli.analyst.ApproveCommand;
@@ -115,7 +115,7 @@ public final class Larkspur {
                 .exitCodeListHeading("%nExit codes:%n")
                 .exitCodeList(Exit.meanings());
         return larkspur.registerConverter(ByteSize.class, ByteSize::parse)
-                .registerConverter(LocalDate.class, Dates::parse)
+                .registerConverter(LocalDate.class, DateOption::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler(Larkspur::report);

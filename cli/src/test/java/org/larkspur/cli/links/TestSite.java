@@ -1,6 +1,5 @@
 package org.larkspur.cli.links;
 
-import org.larkspur.site.store.PublishRequest;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -35,6 +34,7 @@ import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanConsumer;
 import org.larkspur.site.store.DiskWatch;
+import org.larkspur.site.store.PublishRequest;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -114,8 +114,9 @@ final class TestSite implements AutoCloseable {
 
     private void export(int edition) throws IOException {
         StringBuilder csv = new StringBuilder("key,a,b,c\n");
-        rows(edition).sendTo((key, cells, at) ->
-                csv.append("%d,%s,%s,%s\n".formatted(key, cells[at], cells[at + 1], cells[at + 2])));
+        rows(edition)
+                .sendTo((key, cells, at) ->
+                        csv.append("%d,%s,%s,%s\n".formatted(key, cells[at], cells[at + 1], cells[at + 2])));
         Files.writeString(Files.createDirectories(sourceFolder()).resolve(dataset.name() + ".csv"), csv);
     }
 

@@ -37,7 +37,9 @@ record ViewState(DatasetName dataset, String column, Optional<Publication> versi
                     part.dataset(),
                     Changes.WHOLE,
                     Optional.of(current).filter(_ -> holding.isLinked() || !part.isClosed()),
-                    waiting.or(() -> holding.isLinked() ? LinkedRange.closedIn(current, part.dataset()) : part.lackOf(Changes.WHOLE))));
+                    waiting.or(() -> holding.isLinked()
+                            ? LinkedRange.closedIn(current, part.dataset())
+                            : part.lackOf(Changes.WHOLE))));
             for (Holding other : holdings) {
                 for (Column column :
                         other.keys().equals(holding.keys()) ? other.schema().columns() : List.<Column>of()) {

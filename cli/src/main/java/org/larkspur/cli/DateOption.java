@@ -5,8 +5,8 @@ import java.time.format.DateTimeParseException;
 import picocli.CommandLine.TypeConversionException;
 
 /** A day as an option gives it. */
-public final class Dates {
-    private Dates() {}
+public final class DateOption {
+    private DateOption() {}
 
     public static LocalDate parse(String text) {
         if (!text.matches("[1-9]\\d{3}-\\d{2}-\\d{2}")) {
