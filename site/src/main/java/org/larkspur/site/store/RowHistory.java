@@ -2,11 +2,10 @@ package org.larkspur.site.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.net.URLDecoder;
-import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -92,7 +91,8 @@ public record RowHistory(
                         + edges.entrySet().stream()
                                 .map(own -> "; %s %s %s"
                                         .formatted(
-                                                URLEncoder.encode(own.getKey(), UTF_8),
+                                                HexFormat.of()
+                                                        .formatHex(own.getKey().getBytes(UTF_8)),
                                                 own.getValue().from(),
                                                 own.getValue().to()))
                                 .collect(Collectors.joining());
@@ -107,7 +107,7 @@ public record RowHistory(
                 .skip(2)
                 .map(own -> own.split(" ", 3))
                 .collect(Collectors.toMap(
-                        own -> URLDecoder.decode(own[0], UTF_8),
+                        own -> new String(HexFormat.of().parseHex(own[0]), UTF_8),
                         own -> new Crossings.Span(Double.parseDouble(own[1]), Double.parseDouble(own[2]))));
         return new RowHistory(rowsOf(lists[0]), !lists[1].isEmpty(), rowsOf(lists[1].replace(NO_ARRIVALS, "")))
                 .withEdges(edges);
