@@ -25,10 +25,10 @@ SHORT = 'term == "short"'
 
 def batch(lender, rows, long_share, **options):
     loans = loans_of(lender, rows, **options)
-    return loans.assign(term=np.where(np.random.default_rng(rows).random(rows) < long_share, "long", "short"))
+    return loans.assign(term=np.random.default_rng(rows).choice(["long", "medium", "short"], rows, p=[long_share, 0.5 - long_share, 0.5]))
 
 
-EXPORTS = {(lender, DECEMBER): batch(lender, rows, 0.4) for lender, rows in LENDERS.items()}
+EXPORTS = {(lender, DECEMBER): batch(lender, rows, 0.25) for lender, rows in LENDERS.items()}
 EXPORTS["credit", DECEMBER] = BUREAU[["borrower", *THEIRS]]
 
 
@@ -91,8 +91,9 @@ def assert_models(client, **dates):
 
 
 def test_a_view_that_waits_is_joined_at_its_own_version(client, publish):
-    added = batch("north", 1500, 0.01, first=10_000, among=slice(20_000, 23_000))
-    report = publish("north", JANUARY, pd.concat([EXPORTS["north", DECEMBER], added]), "--append", delivered=added)
+    """Only a few long loans come."""
+    added, old = batch("north", 1500, 0.01, first=10_000, among=slice(20_000, 23_000)), EXPORTS["north", DECEMBER]
+    report = publish("north", JANUARY, pd.concat([old, added]), "--append", delivered=added)
 
     assert "by term: still serving 2024-12-31" in report.stdout and not report.stderr
     assert_models(client, north=JANUARY)
@@ -120,7 +121,7 @@ def test_a_repeat_has_the_ranges_of_its_first_run(client):
 
 
 def test_the_link_follows_dropped_rows(client, publish):
-    added = batch("north", 3000, 0.4, first=20_000, among=slice(23_000, 28_000))
+    added = batch("north", 3000, 0.25, first=20_000, among=slice(23_000, 28_000))
     publish("north", FEBRUARY, pd.concat([EXPORTS["north", JANUARY][700:], added]), "--allow-dropped-rows")
 
     assert_models(client, north=FEBRUARY)
@@ -128,19 +129,19 @@ def test_the_link_follows_dropped_rows(client, publish):
 
 
 def test_a_lenders_erasure_reaches_the_partner_at_once(client, publish):
-    earlier = client.job(larkspur.Ridge(client=client).fit("bureau", "s1", ["s0"]).result_.job_id)
+    earlier = client.job(larkspur.PCA(1, client=client).fit("bureau", columns=THEIRS).result_.job_id)
     loans = EXPORTS["south", DECEMBER]
     publish("south", MARCH, loans[loans.borrower != loans.borrower[loans.borrower.isin(BUREAU.borrower)].iloc[0]], "--erase")
 
     with pytest.raises(errors.VersionUnavailable):
         earlier.repeat().result()
     with pytest.raises((errors.TooFewRows, errors.PolicyDenied)):
-        larkspur.Ridge(client=client).fit("bureau", "s1", ["s0"])
+        larkspur.PCA(1, client=client).fit("bureau", columns=THEIRS)
     assert_ridge(client.without("south"))
 
 
 def test_the_lender_is_joined_again_with_its_next_loans(client, publish):
-    added = batch("south", 3000, 0.4, first=20_000, among=slice(28_000, 33_000))
+    added = batch("south", 3000, 0.25, first=20_000, among=slice(28_000, 33_000))
     publish("south", APRIL, pd.concat([EXPORTS["south", MARCH], added]), "--append", delivered=added)
 
     assert_models(client, south=APRIL)
@@ -152,6 +153,6 @@ def test_a_partners_erasure_closes_only_the_range_that_had_the_person(client, pu
     person = known.borrower[known.borrower.isin(EXPORTS["west", DECEMBER].borrower) & ~known.borrower.isin(elsewhere)].iloc[0]
     publish("credit", APRIL, known[known.borrower != person], "--erase")
 
-    with pytest.raises((errors.TooFewRows, errors.PolicyDenied)):
+    with pytest.raises(errors.KeyMismatch, match="west"):
         larkspur.Ridge(client=client).fit("loans", "margin", COLUMNS)
     assert_ridge(client.without("west"), credit=APRIL)
