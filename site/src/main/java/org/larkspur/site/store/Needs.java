@@ -80,8 +80,11 @@ record Needs(BookGroups groups, int threshold, int leastPart, int bins, boolean 
 
     private long of(int view, int kind, long[] totals, long changed) {
         boolean wasAnswered = totals[kind] - changed >= threshold;
-        if (!groups.flags().get(BookGroups.flagOf(kind)).isOutcome()) {
-            return keepsAnswers && wasAnswered && holdsBack(view, totals[kind], totals) ? threshold : 0;
+        BookGroups.Flag flag = groups.flags().get(BookGroups.flagOf(kind));
+        if (!flag.isOutcome()) {
+            // A declared segment waits in its own view.
+            boolean isSegment = groups.views().stream().anyMatch(own -> own.field() == flag.field());
+            return keepsAnswers && wasAnswered && !isSegment && holdsBack(view, totals[kind], totals) ? threshold : 0;
         } else if ((kind - 1) % BookGroups.STATES == BookGroups.UNKNOWN) {
             return wasAnswered ? threshold : 0;
         }

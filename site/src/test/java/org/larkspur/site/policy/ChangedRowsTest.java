@@ -158,6 +158,15 @@ class ChangedRowsTest {
         assertThat(site.sum(incomeWithDebtUnder(20), isPast()).answer()).isEqualTo(Refusal.FEW_NEW_ROWS);
     }
 
+    @Test
+    void aDeclaredSegmentOfTwoValuesIsNoFlagThatHoldsTheBookBack() throws IOException {
+        add(0, 10_000);
+        site = new GuardedSite(root, 50, "\"bad\": [1]", List.of("income", "debt", "year", "bad"), book);
+        add(10_000, 10_200);
+
+        assertThat(site.publish(book)).contains("whole book: serving", "by bad: still serving");
+    }
+
     private void open(String outcomes) throws IOException {
         add(0, 10_000);
         site = new GuardedSite(root, 50, "\"year\": [2025]", outcomes, List.of("income", "debt", "year", "bad"), book);
