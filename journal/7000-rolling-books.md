@@ -45,7 +45,7 @@ An existing test caught a leak in the first build. A bin needs one new event, an
 The last needs each row's whole path, which the sum of a random mark for each served group gives in one cell. Two rows moved alike if that sum changed by the same amount.
 Groups are set aside from the last, each with cover given all the others. Adding them in order of size, as the model does, refuses an ordinary month with young loans unlabelled, for which another order is a proof.
 
-`DrawnHistoriesTest` runs 40 hostile histories through the real store, at a threshold of 3, and searches every combination. MUTATION
+`DrawnHistoriesTest` runs 40 hostile histories through the real store, at a threshold of 3, and searches every combination.
 
 ## Which flags hold a version back
 
@@ -62,10 +62,6 @@ Departures alone need 400 rows, not 50. With 60, the book would move on and leav
 - **A first version's views are taken as served,** and their classes are made at the next publication. That is also the whole migration: an earlier release's batches are marks like any other. A first import costs nothing more.
 - **An erasure at a site that admits any script serves at once,** though it differs in one row. Such a script could read the row anyway.
 - **A partner with links does not wait,** since its ranges follow the lenders.
-
-## What it costs
-
-COSTS
 
 ## What stays open
 
