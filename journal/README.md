@@ -1065,3 +1065,4 @@ One entry for each bug, under its id.
 - [7400](7400-one-fill-and-nested-levels.md) One fill for all lenders, and levels that nest between cohorts
 - [7200](7200-K19-fit-the-remainder.md) K19: fit the remainder, and guess nothing
 - [7000](7000-rolling-books.md) A version serves once it has cover, and each view has its own
+- [7101](7101-a-link-follows-a-book-that-rolls.md) A link follows a book that rolls
