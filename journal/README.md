@@ -1060,6 +1060,7 @@ One entry for each bug, under its id.
 - [7200](7200-K19-fit-the-remainder.md) K19: fit the remainder, and guess nothing
 - [7600](7600-the-catalog-shows-what-the-ledger-has.md) The catalog shows what the ledger has
 - [7300](7300-runs-are-compared-by-place.md) The runs' aggregates are compared by their place in the script
+- [7100](7100-an-attack-on-the-rules-for-versions.md) An attack on the rules for versions
 - [7700](7700-followers-relay.md) Followers relay to the leader
 - [7800](7800-a-models-review.md) A model's review, without a new guard
 - [7600](7600-the-catalog-shows-what-the-ledger-has.md) The catalog shows what the ledger has
@@ -1071,3 +1072,5 @@ One entry for each bug, under its id.
 - [7401](7401-one-rule-for-two-columns-bins.md) One rule for two columns' bins
 - [7402](7402-a-shape-is-judged-once.md) A sum's shape is judged once
 - [7202](7202-why-a-solver-made-hundreds-of-passes.md) Why a solver made hundreds of passes, and why one repeated its trips
+- [7000](7000-rolling-books.md) A version serves once it has cover, and each view has its own
+- [7101](7101-a-link-follows-a-book-that-rolls.md) A link follows a book that rolls

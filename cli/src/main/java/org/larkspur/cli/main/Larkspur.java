@@ -1,9 +1,11 @@
 package org.larkspur.cli.main;
 
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.algebra.ByteSize;
 import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.DateOption;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.analyst.AnchorCommand;
 import org.larkspur.cli.analyst.ApproveCommand;
@@ -115,6 +117,7 @@ public final class Larkspur {
                 .exitCodeListHeading("%nExit codes:%n")
                 .exitCodeList(Exit.meanings());
         return larkspur.registerConverter(ByteSize.class, ByteSize::parse)
+                .registerConverter(LocalDate.class, DateOption::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler(Larkspur::report);

@@ -35,6 +35,7 @@ import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanConsumer;
 import org.larkspur.site.store.DiskWatch;
+import org.larkspur.site.store.PublishRequest;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -107,9 +108,19 @@ final class TestSite implements AutoCloseable {
 
     /** Call it before the first start. The site can then rebuild its store, at the price of an import. */
     void takeRowsFromAFile() throws IOException {
+        export(0);
+    }
+
+    void eraseAllBut(int edition) throws IOException {
+        export(edition);
+        store.publish(PublishRequest.of(sourceFolder(), PublishRequest.Mode.ERASE));
+    }
+
+    private void export(int edition) throws IOException {
         StringBuilder csv = new StringBuilder("key,a,b,c\n");
-        rows(0).sendTo((key, cells, at) ->
-                csv.append("%d,%s,%s,%s\n".formatted(key, cells[at], cells[at + 1], cells[at + 2])));
+        rows(edition)
+                .sendTo((key, cells, at) ->
+                        csv.append("%d,%s,%s,%s\n".formatted(key, cells[at], cells[at + 1], cells[at + 2])));
         Files.writeString(Files.createDirectories(sourceFolder()).resolve(dataset.name() + ".csv"), csv);
     }
 

@@ -202,6 +202,7 @@ public final class RecoveryLog implements AutoCloseable {
         read.stream().map(DatasetName::name).sorted().forEach(state::addDatasets);
         opened.versions().forEach((site, version) -> state.putVersions(site.name(), version.name()));
         versions = Collections.unmodifiableSortedMap(new TreeMap<>(state.getVersionsMap()));
+        opened.catalog().asOf().forEach((site, day) -> state.putAsOf(site.name(), day.toString()));
         federation = opened;
         return wasUnpinned;
     }
@@ -315,6 +316,11 @@ public final class RecoveryLog implements AutoCloseable {
     /** Empty until the attempt has pinned any. Takes no lock. */
     public SortedMap<String, String> versions() {
         return versions;
+    }
+
+    /** The dates of those versions, where they have any. */
+    public synchronized SortedMap<String, String> asOf() {
+        return new TreeMap<>(state.getAsOfMap());
     }
 
     /** Under all the attempt's leaders. */

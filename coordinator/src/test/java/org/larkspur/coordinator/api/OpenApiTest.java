@@ -110,10 +110,12 @@ class OpenApiTest {
         Set<String> succeeded = new HashSet<>();
         String failed = ada.submit("{'script': 'stop'}");
         ada.awaitEnd(failed);
+        String fit = ada.submit("{'script': '# fit'}");
+        ada.awaitEnd(fit);
         for (String operation : description.operations()) {
             String lackedASite = operation.endsWith("/resume") ? failedForWantOfASite() : failed;
             for (String id :
-                    List.of(ada.complete(1, 1), failed, lackedASite, ada.submit("{'script': 'hold'}"), "unknown")) {
+                    List.of(ada.complete(1, 1), fit, failed, lackedASite, ada.submit("{'script': 'hold'}"), "unknown")) {
                 Reply reply = call(ada, operation, id);
                 description.check(operation, reply);
                 if (reply.status() < 300) {
@@ -212,7 +214,8 @@ class OpenApiTest {
         String path = parts[1].replace("{id}", id)
                 .replace("{name}", "drawn")
                 .replace("{site}", "lender-01")
-                .replace("{file}", "main.js");
+                .replace("{file}", "main.js")
+                .replace("/share", "/share?analyst=bob");
         if (parts[0].equals("PUT")) {
             return analyst.put(path, "{'priority': 1}");
         }

@@ -109,6 +109,18 @@ final class Attempts {
         this.claims = new Claims(store);
         this.partRule = new PartRule(evaluator, new PolicyChecks(memory), CertificateFiles.in(store), store::fillsOf);
         this.clock = clock;
+        store.onErase(this::erase);
+    }
+
+    /** A job on an erased version hears at its next step that it is gone. */
+    private synchronized void erase(Runnable forgetVersions) {
+        forgetVersions.run();
+        List<DataVersion> held = store.versions();
+        leases.keySet().stream()
+                .filter(attempt ->
+                        !held.contains(leases.get(attempt).snapshot().version().whole()))
+                .toList()
+                .forEach(this::end);
     }
 
     synchronized boolean any() {
@@ -137,6 +149,7 @@ final class Attempts {
 
     /**
      * @param included the job's sites, whose ranges make up a linked dataset
+     * @param pinned the versions that those ranges must follow, where they are known
      * @param resumed the version that the attempt pinned under an earlier leader, or that of the job that it repeats
      */
     synchronized Outcome<Snapshot> open(
@@ -147,6 +160,7 @@ final class Attempts {
             ServedJobs.Job job,
             Set<DatasetName> datasets,
             Set<SiteId> included,
+            Map<SiteId, DataVersion> pinned,
             Optional<DataVersion> resumed) {
         if (!leads(term)) {
             return new Fenced<>();
@@ -169,8 +183,8 @@ final class Attempts {
         } else if (resumed.isPresent()) {
             pin = pinFor(resumed.get(), () -> served.has(resumed.get(), analyst, script, job));
         } else {
-            try (Pin whole = store.pinCurrent()) {
-                pin = store.pin(whole.snapshot().versionAmong(included));
+            try (Pin whole = store.pinAnswering(current -> script.viewsIn(current, policy.approvals()), datasets)) {
+                pin = store.pin(whole.snapshot().versionAmong(included, pinned));
             }
         }
         if (pin.isEmpty()) {

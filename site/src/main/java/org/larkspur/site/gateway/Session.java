@@ -229,7 +229,8 @@ final class Session {
     }
 
     private CatalogAnnouncement announcementOf(Snapshot snapshot) {
-        return CatalogAnnouncement.of(snapshot, attempts.policy(), masked.terms(), site.failedLinks());
+        return CatalogAnnouncement.of(
+                snapshot, attempts.policy(), masked.terms(), site.failedLinks(), site.freshnessOf(snapshot.version()));
     }
 
     private void open(Wire.Open open) {
@@ -243,6 +244,7 @@ final class Session {
         Set<DatasetName> datasets;
         List<SiteId> sites;
         Set<SiteId> included;
+        Map<SiteId, DataVersion> pinned = new HashMap<>();
         Optional<DataVersion> resumed;
         Optional<JobId> repeats;
         try {
@@ -253,6 +255,7 @@ final class Session {
             included = Stream.concat(
                             sites.stream(), open.getOtherSitesList().stream().map(SiteId::new))
                     .collect(Collectors.toSet());
+            open.getPinnedVersionsMap().forEach((other, name) -> pinned.put(new SiteId(other), new DataVersion(name)));
             resumed = Optional.of(open.getResumedVersion())
                     .filter(name -> !name.isEmpty())
                     .map(DataVersion::new);
@@ -289,6 +292,7 @@ final class Session {
                                 first,
                                 datasets,
                                 included,
+                                pinned,
                                 resumed),
                         purpose)
                 .ifPresent(grant -> {

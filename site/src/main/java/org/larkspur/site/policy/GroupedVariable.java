@@ -6,6 +6,7 @@ import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Rules;
+import org.larkspur.site.store.Snapshot;
 
 /**
  * What one {@link CertifiedGroups} is about.
@@ -34,12 +35,24 @@ record GroupedVariable(
         return new GroupedVariable(division, rows, rules, isGuarded, classes, variable, codes, cuts, edges);
     }
 
+    /** Whether enough rows have crossed the edge, if a partner has refreshed this column. */
+    boolean allowsAfterRefresh(double edge) {
+        Snapshot snapshot = division.snapshot();
+        return StoredColumn.of(variable)
+                .map(column -> column.tableIn(snapshot)
+                        .history()
+                        .edges()
+                        .get(column.declarationIn(snapshot).name()))
+                .map(span -> span.has(edge))
+                .orElse(true);
+    }
+
     /** Equal for the subjects that one survey can count. */
     Lineage ofSurvey() {
         return Lineage.of("survey")
                 .add(division.snapshot().version().name())
                 .add(division.parts().lineage())
-                .add(division.end() + " " + division.batches() + " " + division.rewritten())
+                .add(division.end() + " " + division.batches() + " " + division.changes())
                 .add(rows.lineage())
                 .add(rules + " " + isGuarded)
                 .add(classes.lineage())

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.PartRules;
-import org.larkspur.site.store.RowHistory;
+import org.larkspur.site.store.Changes;
 import org.larkspur.site.store.Table;
 
 /**
@@ -21,10 +21,15 @@ import org.larkspur.site.store.Table;
 final class PartTally implements Division.Tally {
     private final SummedSet set;
     private final Division division;
-    private final List<RowHistory> rewrites;
+    private final Rewrites ofDivision;
+    private final Rewrites.Binding binding;
+    private final List<Changes> rewrites;
     private final PartRules rules;
     private final long lowestRow;
     private final Map<Integer, PartRules.Count> counts = new HashMap<>();
+    /** Of the rows that hide a rewrite, of which each part's count above is given all. */
+    private final Map<Integer, PartRules.Count> hiding = new HashMap<>();
+
     private final Map<Integer, Likeness> likenesses = new HashMap<>();
     private final BitSet fullParts = new BitSet();
     private Optional<Thin> thin = Optional.empty();
@@ -43,7 +48,9 @@ final class PartTally implements Division.Tally {
     /** @param lowestRow the rows before it are not counted */
     PartTally(SummedSet set, Division division, PartRules rules, long lowestRow) {
         this.division = division;
-        this.rewrites = division.rewrites();
+        this.ofDivision = division.rewrites();
+        this.binding = ofDivision.of(set.recipes());
+        this.rewrites = binding.rewrites();
         this.set = set;
         this.rules = rules;
         this.lowestRow = lowestRow;
@@ -122,6 +129,7 @@ final class PartTally implements Division.Tally {
         if (ends) {
             counts.keySet().forEach(partsWithRows::set);
             forgetRows();
+            hiding.clear();
         }
         return ends;
     }
@@ -150,6 +158,36 @@ final class PartTally implements Division.Tally {
         return partsWithRows;
     }
 
+    private PartRules.Count hidingIn(int part) {
+        return hiding.computeIfAbsent(part, _ -> rules.newCount(set.term(), rewrites.size()));
+    }
+
+    @Override
+    public boolean wantsMoved(Changes rewrite) {
+        return rewrites.contains(rewrite)
+                && hiding.values().stream()
+                                .filter(count -> count.isHidden(rewrites.indexOf(rewrite)))
+                                .count()
+                        < division.parts().mostHeld(division.snapshot());
+    }
+
+    @Override
+    public void addMoved(Changes rewrite, MovedRows.Block block) {
+        int[] partOf = block.rows().partsAmong(division.parts());
+        double[] summed = set.summed().map(block.rows()::cellsOf).orElse(new double[partOf.length]);
+        BitSet members = block.rows().membersOf(set);
+        block.before().ifPresent(before -> {
+            int[] partBefore = before.partsAmong(division.parts());
+            double[] summedBefore = set.summed().map(before::cellsOf).orElse(summed);
+            before.membersOf(set).stream()
+                    .filter(row -> partBefore[row] == partOf[row] && summedBefore[row] == summed[row])
+                    .forEach(members::clear);
+        });
+        members.stream()
+                .filter(row -> !Double.isNaN(summed[row]))
+                .forEach(row -> hidingIn(partOf[row]).addHiding(rewrites.indexOf(rewrite), summed[row]));
+    }
+
     @Override
     public void add(BlockValues block, int[] partOf, long firstRow, int from, int to) {
         BitSet members = block.membersOf(set);
@@ -172,12 +210,15 @@ final class PartTally implements Division.Tally {
                 continue;
             }
             if (summed == null || !Double.isNaN(summed[row])) {
-                PartRules.Count count =
-                        counts.computeIfAbsent(partOf[row], _ -> rules.newCount(set.term(), rewrites.size()));
+                PartRules.Count count = counts.computeIfAbsent(
+                        partOf[row],
+                        part -> rewrites.isEmpty() || ofDivision.spare(part)
+                                ? rules.newCount(set.term(), 0)
+                                : hidingIn(part).withoutRows());
                 count.add(summed == null ? 0 : summed[row], misses.get(row));
                 for (int i = 0; i < rewrites.size(); i++) {
-                    if (!misses.get(row) && rewrites.get(i).hidesChanges(firstRow + row)) {
-                        count.addHiding(i, summed == null ? 0 : summed[row]);
+                    if (!misses.get(row) && rewrites.get(i).history().hidesChanges(firstRow + row)) {
+                        hidingIn(partOf[row]).addHiding(i, summed == null ? 0 : summed[row]);
                     }
                 }
                 boolean isUnlikeOthers =
@@ -205,6 +246,8 @@ final class PartTally implements Division.Tally {
         if (!meetsCohort) {
             // The version before these rows had the same sum, and its other answers could be subtracted from this one.
             forgetRows();
+            return;
+        } else if (!binding.judges(firstRow)) {
             return;
         }
         thin = thin.or(() -> counts.keySet().stream()
