@@ -1074,3 +1074,6 @@ One entry for each bug, under its id.
 - [7202](7202-why-a-solver-made-hundreds-of-passes.md) Why a solver made hundreds of passes, and why one repeated its trips
 - [7000](7000-rolling-books.md) A version serves once it has cover, and each view has its own
 - [7101](7101-a-link-follows-a-book-that-rolls.md) A link follows a book that rolls
+- [7500](7500-J3-J6-a-graded-count-in-each-pass.md) A graded secret count in each pass (J3, J6)
+- [7501](7501-weights-and-a-hessian-by-one-multiplication.md) Weights and a Hessian, by one shared multiplication
+- [7502](7502-the-first-timing-of-a-joined-fit.md) The first timing of a joined fit, which misses its targets
