@@ -149,7 +149,8 @@ public final class ScriptedEngine implements Engine {
             }
             case "hold", "persist" -> hold(attempt);
             case "# fit" -> {
-                return new JobResult(List.of(new JobResult.Output("model", Matrix.scalar(1), AxisNames.NONE, 0)), List.of());
+                return new JobResult(
+                        List.of(new JobResult.Output("model", Matrix.scalar(1), AxisNames.NONE, 0)), List.of());
             }
             default -> {}
         }

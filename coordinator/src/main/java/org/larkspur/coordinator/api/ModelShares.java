@@ -21,7 +21,8 @@ import org.larkspur.coordinator.jobs.Jobs;
  * request id. So it is replicated, backed up, listed and expired as any job is.
  */
 record ModelShares(Jobs jobs) {
-    private static final String GRANT = "# Records a grant.\nprint(\"The model of job \" + $job + \" is shared with \" + $analyst)";
+    private static final String GRANT =
+            "# Records a grant.\nprint(\"The model of job \" + $job + \" is shared with \" + $analyst)";
 
     void share(AnalystId author, Context http) throws IOException, InterruptedException {
         AnalystId other = named(http.queryParam("analyst"));

@@ -114,8 +114,8 @@ class OpenApiTest {
         ada.awaitEnd(fit);
         for (String operation : description.operations()) {
             String lackedASite = operation.endsWith("/resume") ? failedForWantOfASite() : failed;
-            for (String id :
-                    List.of(ada.complete(1, 1), fit, failed, lackedASite, ada.submit("{'script': 'hold'}"), "unknown")) {
+            for (String id : List.of(
+                    ada.complete(1, 1), fit, failed, lackedASite, ada.submit("{'script': 'hold'}"), "unknown")) {
                 Reply reply = call(ada, operation, id);
                 description.check(operation, reply);
                 if (reply.status() < 300) {
