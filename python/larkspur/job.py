@@ -3,6 +3,7 @@
 import time
 import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from datetime import date
 from functools import cached_property
 from typing import Any
 from urllib.parse import quote
@@ -13,6 +14,7 @@ from . import errors
 from ._coordinators import Coordinators
 from ._labels import Matrix, labelled
 from ._progress import ProgressLine, someone_is_watching
+from .catalog import dates_in
 from .plan import Plan
 from .status import Status
 
@@ -27,6 +29,7 @@ class Result(Mapping[str, Matrix]):
     def __init__(self, job: dict[str, Any], outputs: dict[str, dict[str, Any]]) -> None:
         self.job_id: str = job["id"]
         self.versions: dict[str, str] = job["versions"]
+        self.as_of: dict[str, date | None] = {**dict.fromkeys(self.versions), **dates_in(job)}
         self.estimated_error: dict[str, float] = job["estimated_error"]
         self.printed: list[str] = job["printed"]
         self.stats: dict[str, int] = job["stats"]
@@ -73,13 +76,18 @@ class Job:
         return Plan.from_reply(self._coordinators.call("GET", f"{self._path}/plan"))
 
     def cancel(self) -> None:
-        """A job that has already ended stays as it is."""
+        """A job that has already ended stays as it is, but can no longer be resumed."""
         self._coordinators.call("DELETE", self._path)
 
     def repeat(self) -> "Job":
         """A new job with the same script, arguments and versions of the data. This one must have ended."""
         reply = self._coordinators.call("POST", f"{self._path}/repeat?request_id={uuid.uuid4()}")
         return Job(self._coordinators, reply["id"])
+
+    def resume(self, wait_for_sites: float | None = None) -> "Job":
+        """A new job that goes on where this one stopped. This one must have failed with `SiteUnreachable` in the last day."""
+        query = "" if wait_for_sites is None else f"?wait_for_sites={wait_for_sites:f}"
+        return Job(self._coordinators, self._coordinators.call("POST", f"{self._path}/resume{query}")["id"])
 
     def share(self, analyst: str) -> None:
         """Lets another analyst give this job as a library procedure's `model`."""
@@ -99,7 +107,10 @@ class Job:
         finally:
             line.clear()
         if job["state"] == "FAILED":
-            raise errors.from_reply(job["error"], job["script"], self.id)
+            error = errors.from_reply(job["error"], job["script"], self.id)
+            if isinstance(error, errors.SiteUnreachable):
+                error._resume = lambda wait: self.resume(wait).result(progress=progress)
+            raise error
         return Result(job, {name: self._output(name) for name in job["outputs"]})
 
     def _await_end(self, timeout: float | None, report: Callable[[Status], None] | None) -> dict[str, Any]:

@@ -13,7 +13,6 @@ from sklearn.linear_model import LogisticRegression, Ridge
 from sklearn.metrics import roc_auc_score
 
 from ...harness.cluster import eventually, running_cluster
-from ..known.marks import known_issue
 from .real_keys import EVERYONE, left_join, write, write_policy
 
 PEOPLE = EVERYONE[:8000]
@@ -221,7 +220,6 @@ def test_a_flag_of_misses_withholds_the_standard_errors_whose_hessian_would_have
     assert np.isfinite(model.coef_).all() and model.summary().std_error.isna().all()
 
 
-@known_issue("J4: a range's changed values need new rows", symptom="has only 0 new rows")
 def test_a_partner_may_refresh_its_values(cluster, tmp_path):
     refreshed = BUREAU.assign(s0=BUREAU.s0 + np.random.default_rng(7).normal(0, 0.1, len(BUREAU)))
     published = cluster.command("publish", "credit", write(tmp_path / "next", bureau=refreshed), check=False)

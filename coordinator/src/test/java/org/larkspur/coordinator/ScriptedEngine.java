@@ -1,5 +1,6 @@
 package org.larkspur.coordinator;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,7 @@ import org.larkspur.coordinator.driver.DatasetNotPinned;
 import org.larkspur.coordinator.driver.Engine;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.driver.RunOptions;
+import org.larkspur.coordinator.federation.Absence;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
@@ -113,6 +115,9 @@ public final class ScriptedEngine implements Engine {
         BooleanSupplier lost = () -> remoteIsLost && submission.args().containsKey("remote");
         recovery.open(new Sites(closed, lost, unanswered), attempt, submission, Set::of);
         started.add(attempt);
+        if (submission.args().containsKey("needs") && remoteIsLost) {
+            throw new LarkspurException(ErrorCode.SITE_UNREACHABLE, "lender-01 is silent", "Try later.");
+        }
         if (submission.args().containsKey("unforeseen") && attempt.number() == 1) {
             throw new DatasetNotPinned(Set.of(new DatasetName("remote")));
         }
@@ -143,6 +148,10 @@ public final class ScriptedEngine implements Engine {
                 }
             }
             case "hold", "persist" -> hold(attempt);
+            case "# fit" -> {
+                return new JobResult(
+                        List.of(new JobResult.Output("model", Matrix.scalar(1), AxisNames.NONE, 0)), List.of());
+            }
             default -> {}
         }
         int rows = argument(submission, "rows");
@@ -167,6 +176,11 @@ public final class ScriptedEngine implements Engine {
     @Override
     public boolean hasOutage() {
         return remote != Availability.AVAILABLE;
+    }
+
+    @Override
+    public List<Absence> absences() {
+        return remoteIsLost ? List.of(new Absence(new SiteId("lender-01"), Duration.ofSeconds(126))) : List.of();
     }
 
     @Override

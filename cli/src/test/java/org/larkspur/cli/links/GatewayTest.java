@@ -413,7 +413,10 @@ class GatewayTest {
         world.advance(10);
         world.until(() -> intermediates() == 0);
         assertThat(site.versionsAfterUpkeep()).isEqualTo(2);
-        world.advance(150);
+        world.advance(600);
+        assertThat(site.versionsAfterUpkeep()).isEqualTo(2);
+        world.hub(Simulation.SECOND).lead(2);
+        world.advance(3);
         assertThat(site.versionsAfterUpkeep()).isEqualTo(1);
     }
 

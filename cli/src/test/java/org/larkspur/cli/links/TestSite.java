@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DataVersion;
@@ -34,6 +35,7 @@ import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.Scan;
 import org.larkspur.site.scan.ScanConsumer;
 import org.larkspur.site.store.DiskWatch;
+import org.larkspur.site.store.PublishRequest;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
@@ -52,6 +54,9 @@ final class TestSite implements AutoCloseable {
 
     /** No pass ends before this does. */
     volatile CompletableFuture<Void> scansUntil = CompletableFuture.completedFuture(null);
+
+    /** How many consumers have been given the rows, in all its lives. */
+    final AtomicInteger passes = new AtomicInteger();
 
     /** From its next start. Otherwise a real read might seem to last while the test runs the clock. */
     boolean timesItsDisk;
@@ -103,9 +108,19 @@ final class TestSite implements AutoCloseable {
 
     /** Call it before the first start. The site can then rebuild its store, at the price of an import. */
     void takeRowsFromAFile() throws IOException {
+        export(0);
+    }
+
+    void eraseAllBut(int edition) throws IOException {
+        export(edition);
+        store.publish(PublishRequest.of(sourceFolder(), PublishRequest.Mode.ERASE));
+    }
+
+    private void export(int edition) throws IOException {
         StringBuilder csv = new StringBuilder("key,a,b,c\n");
-        rows(0).sendTo((key, cells, at) ->
-                csv.append("%d,%s,%s,%s\n".formatted(key, cells[at], cells[at + 1], cells[at + 2])));
+        rows(edition)
+                .sendTo((key, cells, at) ->
+                        csv.append("%d,%s,%s,%s\n".formatted(key, cells[at], cells[at + 1], cells[at + 2])));
         Files.writeString(Files.createDirectories(sourceFolder()).resolve(dataset.name() + ".csv"), csv);
     }
 
@@ -177,6 +192,7 @@ final class TestSite implements AutoCloseable {
 
         @Override
         public CompletableFuture<PassResult> submit(Request request, Cohort cohort, ScanConsumer consumer) {
+            passes.incrementAndGet();
             CompletableFuture<Void> held = scansUntil;
             CompletableFuture<PassResult> pass = own.submit(request, cohort, consumer);
             return held.isDone() ? pass : pass.thenCombine(held, (result, _) -> result);

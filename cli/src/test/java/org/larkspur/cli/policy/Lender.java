@@ -80,17 +80,18 @@ final class Lender implements AutoCloseable {
         Secret secret = new Secret(Files.writeString(root.resolve("own.key"), "known only to this site"));
         this.store = SiteStore.open(
                 new StoreSettings(
-                        name,
-                        root.resolve("state"),
-                        root.resolve("marks"),
-                        secret,
-                        secret,
-                        () -> threshold,
-                        Duration.ZERO,
-                        List.of(),
-                        () -> true,
-                        "",
-                        true),
+                                name,
+                                root.resolve("state"),
+                                root.resolve("marks"),
+                                secret,
+                                secret,
+                                () -> threshold,
+                                Duration.ZERO,
+                                List.of(),
+                                () -> true,
+                                "",
+                                true)
+                        .declaring(this.policy::current),
                 export(book));
         this.evaluator = new Evaluator(1, 1 << 26, root.resolve("spill"));
         this.rule = new PartRule(

@@ -25,6 +25,7 @@ import org.larkspur.ingest.SchemaFile;
 import org.larkspur.ingest.SourceFiles;
 import org.larkspur.protocol.disk.Durable;
 import org.larkspur.protocol.disk.JsonFile;
+import org.larkspur.site.store.Covers;
 import org.larkspur.site.store.Fingerprints;
 import org.larkspur.site.store.People;
 import org.larkspur.site.store.Publication;
@@ -249,7 +250,9 @@ final class TablesIntoSegments {
                     entry.part().currencies(),
                     entry.name(),
                     "",
-                    People.UNCOUNTED));
+                    People.UNCOUNTED,
+                    "",
+                    Covers.NONE));
         }
         return parts;
     }

@@ -11,6 +11,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
@@ -22,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the current version's certified groups of stored columns on disk, so that a restart costs no pass. It is only a cache: a file
+ * Keeps the certified groups of stored columns on disk, for the versions that new jobs pin, so that a restart costs no pass. It is only a cache: a file
  * that cannot be written is left out, and one that fails its checksum is made again.
  */
 public final class CertificateFiles {
@@ -35,16 +36,15 @@ public final class CertificateFiles {
             .build();
 
     private final Path folder;
-    private final Supplier<DataVersion> current;
+    private final Supplier<List<DataVersion>> current;
 
-    CertificateFiles(Path folder, Supplier<DataVersion> current) {
+    CertificateFiles(Path folder, Supplier<List<DataVersion>> current) {
         this.folder = folder;
         this.current = current;
     }
 
     public static CertificateFiles in(SiteStore store) {
-        CertificateFiles files = new CertificateFiles(
-                store.folder().resolve("certified"), () -> store.current().version());
+        CertificateFiles files = new CertificateFiles(store.folder().resolve("certified"), store::inService);
         files.dropOldVersions();
         store.onPublish(files::dropOldVersions);
         return files;
@@ -83,7 +83,9 @@ public final class CertificateFiles {
         }
         try (DirectoryStream<Path> all = Files.newDirectoryStream(folder)) {
             for (Path file : all) {
-                if (!file.getFileName().toString().startsWith(prefixOf(current.get()))) {
+                if (current.get().stream()
+                        .map(CertificateFiles::prefixOf)
+                        .noneMatch(file.getFileName().toString()::startsWith)) {
                     Files.delete(file);
                 }
             }
@@ -98,11 +100,10 @@ public final class CertificateFiles {
         if (!subject.isGuarded()
                 || !subject.asked().isEmpty()
                 || StoredColumn.of(subject.variable()).isEmpty()
-                || !version.equals(current.get())) {
+                || !current.get().contains(version)) {
             return Optional.empty();
         }
-        String name = RULES + " " + subject.lineage() + " "
-                + subject.division().rewrites().hashCode();
+        String name = RULES + " " + subject.lineage();
         return Optional.of(folder.resolve(prefixOf(version) + Sha256.hex(name) + ".json.gz"));
     }
 

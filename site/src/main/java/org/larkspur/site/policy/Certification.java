@@ -57,10 +57,7 @@ final class Certification {
         this.classes = subject.classes();
         this.threshold = subject.rules().threshold();
         this.grid = histogram.grid();
-        this.layers = Layer.allOf(
-                histogram,
-                subject.division().parts().foldCombinations(),
-                subject.division().rewritten().size());
+        this.layers = Layer.allOf(histogram, subject);
         this.total = Counts.of(histogram, _ -> true);
         this.cuts = new Cuts(layers, total.rows(), subject.rules());
     }
@@ -111,7 +108,8 @@ final class Certification {
         return layers.stream()
                 .filter(layer -> !layer.allows(edge, Counts::rows, threshold))
                 .map(Layer::place)
-                .findFirst();
+                .findFirst()
+                .or(() -> Optional.of(new Thin(0, 0, true)).filter(_ -> !subject.allowsAfterRefresh(edge.at())));
     }
 
     /** @param objections to each edge, by the cell after it */

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.bounds.Bound;
@@ -55,6 +54,7 @@ final class PartJudge {
 
         private final boolean onlyCounts;
         private final List<Objection> objections = new ArrayList<>();
+        private final List<Runnable> tooNear = new ArrayList<>();
         private final Map<Division, ThinSets.Search> sets = new LinkedHashMap<>();
 
         Sum(Fragment fragment, Purpose purpose) {
@@ -64,7 +64,10 @@ final class PartJudge {
             this.isForJob = purpose == Purpose.TRIAL_FOR_JOB;
             this.division = isForJob ? rows.ofJob() : rows.own();
             this.onlyCounts = countsRows(fragment) && !isForJob;
-            this.divisions = onlyCounts ? division.forCounts() : List.of(division);
+            this.divisions = Stream.concat(
+                            (onlyCounts ? division.forCounts() : List.of(division)).stream(),
+                            site.divisions().wholeBookBeside(fragment, division).stream())
+                    .toList();
         }
 
         /** Its operands, and those of its filters that are no declared segments. */
@@ -125,11 +128,15 @@ final class PartJudge {
         open.removeIf(sum -> GateProbe.reachOf(sum.fragment).equals(Optional.of(GateProbe.Reach.SITE)));
         check(open, this::needsCertifiedGroups);
         if (site.certificates().missing().isEmpty()) {
+            // It may need more groups or memory, and all would then begin again. So it runs before the sets are read,
+            // and objects after.
+            findTestsTooNear(open);
+        }
+        if (site.certificates().missing().isEmpty()) {
             check(open, this::addSets);
             check(open, this::needsEnoughInEachSet);
-            needTestsApart(open);
+            open.forEach(sum -> sum.tooNear.forEach(Runnable::run));
         }
-
         places.forEach(place -> LOG.info("A sum is refused, since it would single out a few of {}", place));
         places.clear();
         return sums.stream().map(sum -> sum.objections).toList();
@@ -213,7 +220,6 @@ final class PartJudge {
             return;
         }
         SummedSets summed = new SummedSets(sum.fragment, sum.rows.others(), snapshot, columns);
-        List<SummedSet> gaps = sum.onlyCounts ? List.of() : summed.gapsBeneath(sum.roots());
         boolean isLong = cannotBeRead(RowExpr.inputsFirst(sum.fragment.roots()));
         for (Division division : sum.divisions) {
             ThinSets.Search search = thinSets.searchIn(division, sum.fragment instanceof Fragment.Moments);
@@ -227,7 +233,6 @@ final class PartJudge {
                 }
             };
             summed.forEachBehind(!sum.isDivided(), workspace, add);
-            gaps.forEach(add);
             tails.forEach(add);
             sum.sets.put(division, search);
         }
@@ -246,7 +251,7 @@ final class PartJudge {
     }
 
     /** The tests of all the sums are compared together, since each comparison reads all the other columns. */
-    private void needTestsApart(List<Sum> open) {
+    private void findTestsTooNear(List<Sum> open) {
         Map<Sum, Set<RowExpr>> tests = new HashMap<>();
         Map<Division, List<Sum>> byDivision = new LinkedHashMap<>();
         check(open, sum -> {
@@ -261,23 +266,14 @@ final class PartJudge {
                             .add(sum));
         });
         byDivision.forEach((division, sums) -> {
-            PartCounts known = site.countsOf(division.table());
-            int threshold = site.rules().threshold();
-            Supplier<Coincidences> search = () -> known.coincidences(
-                    division,
-                    columns.groupingsOf(division.table()),
-                    threshold,
-                    site.divisions().partsHeldIn(division));
+            PairRule rule = new PairRule(site, division, grouping);
             Function<Sum, Stream<RowExpr>> ofCurves = sum ->
                     // The library looks for a curve's zeros beside other columns, and sums nothing by them.
                     tests.get(sum).stream().filter(test -> !GateProbe.is(sum.fragment) && grouping.isOfCurve(test));
-            Map<RowExpr, Thin> near = known.coincidingAmong(
-                    sums.stream().flatMap(sum -> tests.get(sum).stream()).collect(Collectors.toSet()),
-                    division,
-                    threshold,
-                    search);
-            Map<RowExpr, Thin> nearOperands = known.nearTheirOperands(
-                    sums.stream().flatMap(ofCurves).collect(Collectors.toSet()), division, threshold, search);
+            Map<RowExpr, Thin> near = rule.refusedAmong(
+                    sums.stream().flatMap(sum -> tests.get(sum).stream()).collect(Collectors.toSet()), false);
+            Map<RowExpr, Thin> nearOperands =
+                    rule.refusedAmong(sums.stream().flatMap(ofCurves).collect(Collectors.toSet()), true);
             for (Sum sum : sums) {
                 refuseAmong(tests.get(sum).stream(), near, division, sum);
                 refuseAmong(ofCurves.apply(sum), nearOperands, division, sum);
@@ -287,7 +283,8 @@ final class PartJudge {
 
     private static void refuseAmong(Stream<RowExpr> tests, Map<RowExpr, Thin> near, Division division, Sum sum) {
         tests.filter(near::containsKey)
-                .forEach(test -> sum.refuse(Stream.of(test), division, near.get(test), Refusal.NEAR_COPY));
+                .forEach(test -> sum.tooNear.add(
+                        () -> sum.refuse(Stream.of(test), division, near.get(test), Refusal.NEAR_COPY)));
     }
 
     /** Those by which it sums or counts other columns. */
@@ -343,7 +340,7 @@ final class PartJudge {
                 && set.recipes().anyMatch(recipe -> StoredColumn.of(recipe).isEmpty());
         if (isAmountInBin
                 || division.isLinked()
-                || !division.rewritten().isEmpty()
+                || !division.changes().isEmpty()
                 || !division.parts().equals(Parts.ONE)) {
             return 0;
         }

@@ -2,14 +2,18 @@ package org.larkspur.site.store;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.ingest.BorrowerColumns;
+import org.larkspur.site.store.Covers.Copies;
+import org.larkspur.site.store.Covers.Cover;
 import org.larkspur.site.store.Publication.Part;
 
 /** Makes a publication's tables into what jobs read, with the hashes of their keys. */
@@ -26,14 +30,16 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
         for (Part part : publication.ownParts()) {
             List<Part> linked = LinkedRange.allOf(publication, part.dataset());
             linked.stream()
-                    .filter(range -> range.people().isStale())
-                    .forEach(range -> stale.add(range.people().link().orElseThrow()));
+                    .map(range -> range.people().link().orElseThrow())
+                    .filter(link -> link.isStale() && link.slot() == 0)
+                    .forEach(stale::add);
             linked = linked.stream().filter(range -> !range.people().isStale()).toList();
             for (Part range : linked) {
                 ranges.add(LinkedViews.Range.of(
                         part, range, mapped(range, part.dataset(), List.of(), publication), settings.siteSecret()));
             }
-            if (!linked.isEmpty()) {
+            if (linked.stream()
+                    .anyMatch(range -> range.people().link().orElseThrow().slot() == 0)) {
                 continue;
             }
             SegmentedTable segments = directory.table(part.table());
@@ -53,13 +59,79 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
 
     private MappedTable mapped(Part part, DatasetName name, List<Table.Earlier> beginnings, Publication publication)
             throws IOException {
+        Map<String, Changes> changes =
+                new HashMap<>(Map.of(Changes.WHOLE, changesOf(part, Changes.WHOLE, publication)));
+        for (String view : part.covers().views().keySet()) {
+            changes.put(view, changesOf(part, view, publication));
+        }
         return new MappedTable(
                 settings.site(),
                 name,
                 directory.table(part.table()),
                 new UnitsRule(settings, directory).of(part),
                 beginnings,
-                new BatchRule(settings, directory, restorer).historyOf(part, publication));
+                changes);
+    }
+
+    private Changes changesOf(Part part, String view, Publication publication) throws IOException {
+        Cover own = part.coverOf(view);
+        RowHistory history = own.history().isEmpty()
+                ? new UnrecordedBatches(settings, directory, restorer).historyOf(part, publication)
+                : RowHistory.parse(own.history());
+        Map<Copies, Snapshot> copies = new EnumMap<>(Copies.class);
+        StringBuilder name =
+                new StringBuilder(history.text() + " " + own.lack().isEmpty() + own.matured() + own.untouched());
+        for (Copies kind : Copies.values()) {
+            Optional<KeyDigest> keys = copiesOf(part, view, kind).map(SegmentedTable::keys);
+            Map<DatasetName, Table> tables = new HashMap<>();
+            Map<KeyDigest, Table> keyHashes = new HashMap<>();
+            for (Part other : publication.beside(part, directory)) {
+                Optional<SegmentedTable> rows =
+                        copiesOf(other, view, kind).filter(some -> keys.equals(Optional.of(some.keys())));
+                if (rows.isPresent()) {
+                    MappedTable table = new MappedTable(
+                            settings.site(), other.dataset(), rows.get(), Map.of(), List.of(), Map.of());
+                    tables.put(other.dataset(), table);
+                    keyHashes.put(rows.get().keys(), new KeyHashes(table, settings.siteSecret()));
+                    name.append(" " + kind + rows.get().list().id());
+                }
+            }
+            keys.ifPresent(_ -> copies.put(kind, new Snapshot(publication.version(), tables, keyHashes)));
+        }
+        List<Changes.Span> untouched =
+                own.untouched().stream().map(Changes.Span::parse).toList();
+        Optional<Changes.OfFlags> later = own.matured().values().stream()
+                .findAny()
+                .map(rows -> new Changes.OfFlags(
+                        own.matured().keySet(),
+                        rows,
+                        new Changes(
+                                Sha256.hex("later " + name),
+                                true,
+                                RowHistory.ofRewrite(List.of())
+                                        .withBatchesFrom(history.batches().stream()
+                                                .filter(row -> row >= rows)
+                                                .toList()),
+                                Optional.empty(),
+                                matured(copies.get(Copies.LATER_BEFORE), copies.get(Copies.LATER_AFTER)),
+                                untouched,
+                                Optional.empty())));
+        return new Changes(
+                Sha256.hex(name.toString()),
+                own.lack().isEmpty(),
+                history,
+                Optional.ofNullable(copies.get(Copies.LEFT)),
+                matured(copies.get(Copies.BEFORE), copies.get(Copies.AFTER)),
+                untouched,
+                later);
+    }
+
+    private static Optional<Changes.Matured> matured(Snapshot before, Snapshot after) {
+        return before == null || after == null ? Optional.empty() : Optional.of(new Changes.Matured(before, after));
+    }
+
+    private Optional<SegmentedTable> copiesOf(Part part, String view, Copies kind) {
+        return part.coverOf(view).table(kind).flatMap(table -> SideTables.find(table, directory));
     }
 
     private List<Table.Earlier> beginningsOf(Part part, Versions versions) throws IOException {

@@ -92,6 +92,18 @@ class ComputedProductsTest {
         }
     }
 
+    /** The bound on unseen rows is far above the last column's mass, but the sample leaves no row unseen. */
+    @Test
+    void aSmallSiteNeedsNoPassForAHeavyTail() {
+        Matrix data = Cellwise.tabulate(2000, 400, (row, col) -> {
+            double heavy = row == 0 ? 1 : row < 120 ? random.nextDouble() / 15 : 0;
+            return col < 399 ? random.nextGaussian() : heavy;
+        });
+        try (MomentSite site = new MomentSite(folder, data)) {
+            assertNoFurtherPass(site, List.of(capped(site, 1000)));
+        }
+    }
+
     @Test
     void tablesBeyondTheMemoryBudgetGoToDiskAndEndWithTheAttempt() {
         try (MomentSite site = MomentSite.withBudget(1 << 18, folder, withRareFlags(4))) {
