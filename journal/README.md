@@ -1063,3 +1063,6 @@ One entry for each bug, under its id.
 - [7300](7300-runs-are-compared-by-place.md) The runs' aggregates are compared by their place in the script
 - [7400](7400-one-fill-and-nested-levels.md) One fill for all lenders, and levels that nest between cohorts
 - [7200](7200-K19-fit-the-remainder.md) K19: fit the remainder, and guess nothing
+- [7701](7701-answers-are-added-as-they-arrive.md) Answers are added as they arrive
+- [7702](7702-short-jobs-go-first.md) Short jobs go first
+- [7703](7703-what-explain-says-of-wide-jobs.md) What `explain` says of wide jobs

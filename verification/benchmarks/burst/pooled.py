@@ -9,7 +9,7 @@ import pickle
 import subprocess
 import sys
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -55,12 +55,13 @@ def pooled_batch(data: LoanData, jobs: list[Job], reuse: bool) -> PooledBatch:
     """With `reuse`, takes the answers and the time from an earlier run of the same jobs, if there was one."""
     sources = (Path(__file__).with_name(name).read_bytes() for name in ("pooled.py", "answers.py", "rows.py"))
     recipe = repr([(job, job.design.preparation and job.design.preparation.caps) for job in jobs]).encode()
-    recipe += b"".join(sources)
+    recipe += b"".join(sources) + data["lender"].tobytes()
     file = data.pooled / f"batch-{hashlib.sha256(recipe).hexdigest()[:16]}.pickle"
     if not (reuse and file.exists()):
         product_rate = float(_python(["-c", _LARGE_PRODUCT], {}))
+        book = replace(data, folder=data.folder.resolve())
         single_threaded = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
-        measured = _python(["-m", __name__, data.folder.resolve()], single_threaded, pickle.dumps(jobs))
+        measured = _python(["-m", __name__], single_threaded, pickle.dumps((book, jobs)))
         file.write_bytes(pickle.dumps(PooledBatch(product_rate=product_rate, **pickle.loads(measured))))
     return pickle.loads(file.read_bytes())
 
@@ -124,4 +125,4 @@ def _run(data: LoanData, jobs: list[Job]) -> dict:
 
 
 if __name__ == "__main__":
-    pickle.dump(_run(LoanData(Path(sys.argv[1])), pickle.load(sys.stdin.buffer)), sys.stdout.buffer)
+    pickle.dump(_run(*pickle.load(sys.stdin.buffer)), sys.stdout.buffer)

@@ -46,8 +46,13 @@ def browser(tmp_path_factory, named):
 
 @pytest.fixture
 def directions(named):
-    """Asked anew, since the leader may have changed."""
-    return re.findall(r"^(?:address|token) +(\S+)", command("console", "--dir", named.folder).stdout, re.MULTILINE)
+    """At the leader, so that a test which kills it takes away the page's own coordinator."""
+    said = command("console", "--dir", named.folder).stdout
+    address, token = re.findall(r"^(?:address|token) +(\S+)", said, re.MULTILINE)
+    apis = named.description["api"]
+    assert address.rstrip("/") in apis
+    leader = eventually(named.leader, 120, "a leader")
+    return apis[int(leader.removeprefix("coordinator-")) - 1] + "/", token
 
 
 @pytest.fixture

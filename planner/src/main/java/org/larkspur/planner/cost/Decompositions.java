@@ -7,28 +7,31 @@ import org.larkspur.language.Rehearsal;
  * else in a wide job. No choice of the planner's changes it. {@code journal/7703} has the measurements.
  */
 public final class Decompositions {
+    /** In nanoseconds, for the cube of the rows. */
+    private static final double INVERSE = 1.3;
+
     private Decompositions() {}
 
-    /** Each perturbed run decomposes its own matrices. */
+    /** The script's own run, each perturbed run and the replay that follows ranges all decompose their own matrices. */
     public static double seconds(Rehearsal rehearsal, long passes) {
-        double nanos = rehearsal.centralOperators().stream()
-                .mapToDouble(operator -> operator.count() * nanosOf(operator))
+        int runs = 2 + Load.perturbedRunsFor(passes);
+        return rehearsal.centralOperators().stream()
+                .mapToDouble(operator -> operator.count() * nanosOf(operator, runs) / 1e9)
                 .sum();
-        return (1 + Load.perturbedRunsFor(passes)) * nanos / 1e9;
     }
 
-    /** A decomposition with several results is charged to its values. */
-    private static double nanosOf(Rehearsal.CentralOperator operator) {
+    /** A decomposition with several results is charged to its values. The range of a solution takes an inverse. */
+    private static double nanosOf(Rehearsal.CentralOperator operator, int runs) {
         Rehearsal.Origin result = operator.origin();
         double cube = Math.pow(result.rows(), 3);
         return switch (result.name()) {
-            case "eigenvalues", "singular values" -> 1.5 * cube;
-            case "inv", "inverse" -> 1.3 * cube;
-            case "solve" -> cube * (0.3 + (double) result.cols() / result.rows());
-            case "cholesky" -> 0.2 * cube;
+            case "eigenvalues", "singular values" -> runs * 1.3 * cube;
+            case "inv", "inverse" -> runs * INVERSE * cube;
+            case "solve" -> cube * (runs * (0.3 + (double) result.cols() / result.rows()) + INVERSE);
+            case "cholesky" -> runs * 0.15 * cube;
             case "det" ->
                 operator.inputs().stream()
-                        .mapToDouble(square -> 0.3 * Math.pow(square.rows(), 3))
+                        .mapToDouble(square -> (runs * 0.3 + INVERSE) * Math.pow(square.rows(), 3))
                         .max()
                         .orElse(0);
             default -> 0;

@@ -1,0 +1,19 @@
+# Short jobs go first
+
+**Problem.** During a burst of 1,000 a mean waited 133 s to be accepted, since scripts were planned in the order of arrival. It could then wait for one of the 1,000 places,
+and for a core at the coordinator, because a stretch of arithmetic counted as long by the clock.
+
+| Option | Why not |
+|---|---|
+| Plan each script for 20 ms, and send it to the back if it needs more | The mean still waits for 1,000 such slices, and their work is lost |
+| Preempt planning | 1,000 half-made plans would hold their memory |
+| Cache explanations by script and arguments | No two of the burst's scripts are alike. For equal ones it only moves the rehearsal from acceptance to the run |
+| Accept after the rehearsal, which is 38% of planning, and plan later | The plan is stored with the job, and `LongLoops` refuses by it. It needs a new entry in the ledger. Not tried |
+| Start no long job while scripts wait to be planned | Running jobs take 52% of the leader meanwhile, but the sites would idle. Not tried |
+
+**Change.** A script queues as if it had come later, by 250 times its cost and two minutes at most. Its cost is the least that its text has taken, or else a guess from its length. A cheap one may take one more thread.
+A job whose plan has at most 8 round trips and 1 MiB may take one of 100 spare places. A stretch is long by its thread's processor time.
+
+**What stays.** Accepting the whole burst costs what it did. A new leader does not know which of the jobs that it inherits are short.
+
+**Not measured.** Tests show the order. `bench --jobs 1000 --means` will show the waits.
