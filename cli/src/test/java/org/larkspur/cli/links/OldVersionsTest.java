@@ -42,7 +42,7 @@ import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.testing.Syncs;
 
 /** A site does not take the coordinator's word that a job is a repeat. */
-@Timeout(120)
+@Timeout(15)
 class OldVersionsTest {
     @Test
     void anOldVersionServesOnlyWhatItHasServed(@TempDir Path root) throws Exception {

@@ -3,6 +3,7 @@ package org.larkspur.cli.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import org.larkspur.algebra.id.DataVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,7 +92,7 @@ final class Lender implements AutoCloseable {
                                 () -> true,
                                 "",
                                 true)
-                        .declaring(this.policy::current),
+                        ,
                 export(book));
         this.evaluator = new Evaluator(1, 1 << 26, root.resolve("spill"));
         this.rule = new PartRule(
@@ -106,12 +107,13 @@ final class Lender implements AutoCloseable {
         return new TreeMap<>(book);
     }
 
+    /** Rows that would wait are withdrawn, so that the site has only its book. */
     void publishUnlessHeldBack(SortedMap<Long, Loan> next) throws IOException {
-        try {
-            store.publishAndReport(export(next), DroppedRows.ALLOW);
+        DataVersion before = store.current().version();
+        if (store.publishAndReport(export(next), DroppedRows.ALLOW).version().equals(before)) {
+            store.publishAndReport(export(book), DroppedRows.ALLOW);
+        } else {
             book = next;
-        } catch (ImportException heldBack) {
-            assertThat(heldBack).hasMessageContaining("TOO_FEW_ROWS");
         }
     }
 
