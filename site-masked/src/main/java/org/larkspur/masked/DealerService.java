@@ -10,9 +10,12 @@ import org.larkspur.algebra.Lru;
 import org.larkspur.gate.Declined;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.protocol.PeerWire;
+import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.link.AwakeClock;
 import org.larkspur.protocol.masked.CpuThrottle;
+import org.larkspur.protocol.masked.PassShape;
 import org.larkspur.protocol.masked.TicketMasks;
+import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.memory.Quota;
@@ -42,6 +45,9 @@ final class DealerService implements AutoCloseable {
     private final Quota buffers;
     private final Lru<DealerCall.Key, Stream> streams = new Lru<>(MOST_STREAMS);
     private volatile boolean closed;
+
+    /** The anchor then stays where it is, so that every audit shows the loss. After a restart, the next stream finds it again. */
+    private volatile boolean rolledBack;
 
     DealerService(MaskedExchange.Site site, CpuThrottle throttle) {
         this.site = site;
@@ -89,12 +95,17 @@ final class DealerService implements AutoCloseable {
         caller.tell(Release.OWN_OPT_IN, PeerWire.OptIn.getDefaultInstance());
         caller.keepAlive();
         try (MaskedOutbox outbox = new MaskedOutbox(caller, BlockStream.BLOCKS_AHEAD)) {
-            if (call.ticket().isPresent()) {
+            if (call.pass().isPresent()) {
                 supply(call, caller, outbox);
             } else {
                 multiply(call, caller, outbox);
             }
             outbox.flush();
+        }
+        if (call.pass().isPresent()) {
+            LogHead head = site.log().head();
+            Wire.Anchor.Builder told = Wire.Anchor.newBuilder();
+            caller.tell("log head", (rolledBack ? told : told.setSeq(head.seq()).setHash(head.hash())).build());
         }
         caller.finish();
     }
@@ -102,6 +113,12 @@ final class DealerService implements AutoCloseable {
     /** The caller's masked columns, times the masks that the other site will put on the residuals. */
     private void multiply(DealerCall call, PeerSession caller, MaskedOutbox outbox)
             throws IOException, InterruptedException {
+        if (!rolledBack && !site.log().holds(call.anchor())) {
+            LOG.error(
+                    "The boundary log lacks line {} as the coordinators know it",
+                    call.anchor().seq());
+            rolledBack = true;
+        }
         Stream stream = streamOf(call.key());
         if (!(call.byLender() ? stream.lender : stream.partner).complete(new TicketMasks(caller.agreeSeed()))) {
             throw new IOException("that stream has been made before");
@@ -125,14 +142,13 @@ final class DealerService implements AutoCloseable {
 
     private void supply(DealerCall call, PeerSession lender, MaskedOutbox outbox)
             throws IOException, InterruptedException {
-        int ticket = call.ticket().orElseThrow();
+        PassShape pass = call.pass().orElseThrow();
         Stream stream = find(call.key())
-                .filter(known -> known.counter.spend(ticket))
+                .filter(known -> known.counter.spend(pass))
                 .orElseThrow(() -> new IOException("that ticket is unknown here, or spent"));
         lender.tell(Release.PEERS_OPT_IN, PeerWire.Acceptance.getDefaultInstance());
-        new PassSupplier(
-                        await(stream.lender).pass(ticket), await(stream.partner).pass(ticket), outbox, throttle)
-                .supply(call.key().rows(), call.reach().orElseThrow(), call.harmonics());
+        new PassSupplier(await(stream.lender).pass(pass), await(stream.partner).pass(pass), outbox, throttle)
+                .supply(pass, call.reach().orElseThrow());
     }
 
     private synchronized Optional<Stream> find(DealerCall.Key key) {

@@ -19,6 +19,7 @@ import org.larkspur.cli.analyst.LibraryCommand;
 import org.larkspur.cli.analyst.LoginCommand;
 import org.larkspur.cli.analyst.OperatorCommand;
 import org.larkspur.cli.analyst.RepeatCommand;
+import org.larkspur.cli.analyst.ResumeCommand;
 import org.larkspur.cli.analyst.RunCommand;
 import org.larkspur.cli.audit.AuditCommand;
 import org.larkspur.cli.cluster.ClusterCommand;
@@ -58,6 +59,7 @@ import picocli.CommandLine.ScopeType;
             JobsCommand.class,
             FetchCommand.class,
             RepeatCommand.class,
+            ResumeCommand.class,
             CancelCommand.class,
             ConsoleCommand.class,
             OperatorCommand.class,

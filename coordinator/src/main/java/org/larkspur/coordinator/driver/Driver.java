@@ -20,6 +20,7 @@ import org.larkspur.algebra.catalog.LeavingOut;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.coordinator.federation.Absence;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
@@ -92,7 +93,7 @@ public final class Driver implements Engine {
             throws InterruptedException {
         Script script = compile(submission);
         Forcing forcing = Forcing.parse(options.force());
-        Consortium sites = consortium.among(submission.choice());
+        Consortium sites = consortium.among(submission.choice()).waitingAtMost(options.patience());
         Supplier<Set<DatasetName>> datasets = () -> script.datasets(submission.args(), sites.catalog());
         Federation federation = recovery.open(sites, attempt, submission, datasets);
         Conditions conditions = recovery.conditions(sites);
@@ -154,6 +155,11 @@ public final class Driver implements Engine {
     @Override
     public boolean hasOutage() {
         return consortium.hasOutage();
+    }
+
+    @Override
+    public List<Absence> absences() {
+        return consortium.absences();
     }
 
     @Override
