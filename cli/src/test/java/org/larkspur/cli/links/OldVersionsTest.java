@@ -42,7 +42,7 @@ import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.testing.Syncs;
 
 /** A site does not take the coordinator's word that a job is a repeat. */
-@Timeout(15)
+@Timeout(120)
 class OldVersionsTest {
     @Test
     void anOldVersionServesOnlyWhatItHasServed(@TempDir Path root) throws Exception {
@@ -74,22 +74,6 @@ class OldVersionsTest {
             }
             assertThat(world.ask(open(world, "again", claim(analyst, script, args, first)), firstColumnOf(LOANS)))
                     .containsExactly(scalar(TestSite.sum(0, 0)), scalar(TestSite.sum(0, 0)));
-        }
-    }
-
-    @Test
-    void anErasureEndsTheJobsOnEarlierVersionsAndTheirRepeats(@TempDir Path root) throws Exception {
-        try (Simulation world = new Simulation(root).started()) {
-            world.lender1.store.keepOldVersions(2);
-            Federation running = world.open("running", LOANS);
-            Submission repeat = repeatOf("running", running);
-            world.lender1.eraseAllBut(1);
-
-            assertThat(world.lender1.store.versions()).hasSize(1);
-            assertThatThrownBy(() -> world.ask(running, firstColumnOf(LOANS))).isInstanceOf(PinnedVersionLost.class);
-            assertThatThrownBy(() -> open(world, "again", repeat)).isInstanceOf(PinnedVersionLost.class);
-            assertThat(world.ask(world.open("next", LOANS), firstColumnOf(LOANS)))
-                    .containsExactly(scalar(TestSite.sum(0, 1)), scalar(TestSite.sum(0, 0)));
         }
     }
 

@@ -1,9 +1,7 @@
 package org.larkspur.cli.policy;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
-import org.larkspur.algebra.id.DataVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,13 +24,13 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.reference.PlainEvaluator;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Verdict;
-import org.larkspur.ingest.ImportException;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.policy.CertificateFiles;
 import org.larkspur.site.policy.JobScript;
@@ -81,18 +79,17 @@ final class Lender implements AutoCloseable {
         Secret secret = new Secret(Files.writeString(root.resolve("own.key"), "known only to this site"));
         this.store = SiteStore.open(
                 new StoreSettings(
-                                name,
-                                root.resolve("state"),
-                                root.resolve("marks"),
-                                secret,
-                                secret,
-                                () -> threshold,
-                                Duration.ZERO,
-                                List.of(),
-                                () -> true,
-                                "",
-                                true)
-                        ,
+                        name,
+                        root.resolve("state"),
+                        root.resolve("marks"),
+                        secret,
+                        secret,
+                        () -> threshold,
+                        Duration.ZERO,
+                        List.of(),
+                        () -> true,
+                        "",
+                        true),
                 export(book));
         this.evaluator = new Evaluator(1, 1 << 26, root.resolve("spill"));
         this.rule = new PartRule(
