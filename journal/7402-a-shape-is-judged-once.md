@@ -26,3 +26,8 @@ would miss the cache. Small lenders have many such pairs.
 
 `validate` on one segment was refused for bins that the site had listed itself. Within a cohort the planner replaced the cohort's test by 1, also where it was a level of the model. The site judges the other segments too, and there the score was then another.
 A compared value now keeps such a column. Keeping every test beneath a comparison would have changed the fragments of approved scripts that zero their rows.
+
+## Two small faults, not mended
+
+- **P9.** With an age, `quantileOf` compares two equal bounds, which the accuracy check takes for a tie. Deciding that by the bins in place of the values left the seventh round trip, so it has another cause too. The change was not kept.
+- **A column with exactly 50 exceptions** is withheld in some runs only. By reading: `TermTally` pairs off unequal terms as a majority vote does, so two exceptions that begin a thread's rows count as one. An exact count needs the commonest value first, and so a second look at each open cell.
