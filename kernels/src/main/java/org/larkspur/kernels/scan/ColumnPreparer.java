@@ -169,6 +169,57 @@ public final class ColumnPreparer {
         return (bounded - numbers[at + SHIFT]) * numbers[at + SCALE];
     }
 
+    /** Sets the totals at its places to those of the listed rows, each of which has its weight at its index in the list. */
+    public void total(RowPanel curves, int[] rows, int count, double[] weights, ColumnTotals out) {
+        for (int vector = 0; vector < starts.length; vector++) {
+            total(curves, rows, count, vector, weights, out);
+        }
+    }
+
+    private void total(RowPanel curves, int[] rows, int count, int vector, double[] weights, ColumnTotals out) {
+        DoubleVector low = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + LOW);
+        DoubleVector high = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + HIGH);
+        DoubleVector fill = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + FILL);
+        DoubleVector shift = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SHIFT);
+        DoubleVector scale = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SCALE);
+        DoubleVector zero = DoubleVector.zero(SPECIES);
+        DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+        DoubleVector floor = DoubleVector.broadcast(SPECIES, Lanes.FAINT);
+        DoubleVector least = DoubleVector.broadcast(SPECIES, Double.POSITIVE_INFINITY);
+        DoubleVector greatest = DoubleVector.broadcast(SPECIES, Double.NEGATIVE_INFINITY);
+        DoubleVector sum = zero;
+        DoubleVector missing = zero;
+        DoubleVector zeros = zero;
+        DoubleVector faint = zero;
+        VectorShuffle<Double> order = orders[vector];
+        MemorySegment cells = curves.cells();
+        int start = starts[vector];
+        for (int i = 0; i < count; i++) {
+            DoubleVector x = Lanes.load(cells, curves.offsetOf(rows[i]), start).rearrange(order);
+            if (floors) {
+                x = x.blend(low, x.lt(low));
+            }
+            if (caps) {
+                x = x.blend(high, high.lt(x));
+            }
+            x = x.blend(fill, x.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES))
+                    .sub(shift)
+                    .mul(scale);
+            sum = x.fma(DoubleVector.broadcast(SPECIES, weights[i]), sum);
+            least = least.blend(x, x.lt(least));
+            greatest = greatest.blend(x, greatest.lt(x));
+            missing = x.blend(missing, x.eq(x));
+            zeros = zeros.add(one, x.eq(zero));
+            faint = faint.add(one, x.abs().lt(floor));
+        }
+        int place = places[vector];
+        sum.intoArray(out.sums, place);
+        least.add(missing).intoArray(out.ranges.least, place);
+        greatest.add(missing).intoArray(out.ranges.greatest, place);
+        zeros.intoArray(out.ranges.zeros, place);
+        faint.intoArray(out.ranges.faint, place);
+    }
+
     /** The same loop again, since the compiler boxes a vector that a method of this size returns. */
     private void prepare(RowPanel curves, int[] rows, int from, int to, int vector, RowPanel out) {
         DoubleVector low = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + LOW);

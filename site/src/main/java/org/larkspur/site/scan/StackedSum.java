@@ -16,6 +16,7 @@ import org.larkspur.gate.StackedEvidence;
 import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.scan.ColumnProducts;
 import org.larkspur.kernels.scan.ColumnRanges;
+import org.larkspur.kernels.scan.ColumnTotals;
 import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.VectorStack;
@@ -40,6 +41,9 @@ final class StackedSum implements Summation {
     private final boolean gathersSide;
     private final long expectedRows;
 
+    /** Whether the narrow side is one column such as a label. A gradient's has had the wide side written to a panel already. */
+    private final boolean needsNoPanel;
+
     private StackedEvidence[] totals;
 
     private record Found(Optional<SideEvidence> side, StackedEvidence[] stacks) implements Findings {}
@@ -61,6 +65,9 @@ final class StackedSum implements Summation {
                 request.attempt(), cohort, wideCols(), narrow.cols(), layout.released());
         watched = statistics.watched(product);
         this.survey = survey;
+        needsNoPanel = narrow.cols() == 1
+                && !narrow.isOne()
+                && RowExpr.inputsFirst(narrow.roots()).stream().allMatch(RowExpr::isRepeatable);
         gathersSide = survey.claim();
         expectedRows = survey.knownRows().orElse(cohort.rows() / SMALL_COHORT);
     }
@@ -107,7 +114,7 @@ final class StackedSum implements Summation {
     public long bytesPerAccumulator() {
         long stride = wide.columns().shifts().length;
         long copied = wide instanceof WideSide.Copied ? stride * Tile.ROWS : 0;
-        long ranges = gathersSide ? SideEvidence.BYTES_OF_A_RANGE * stride : 0;
+        long ranges = gathersSide || needsNoPanel ? (SideEvidence.BYTES_OF_A_RANGE + Double.BYTES) * stride : 0;
         long vectors = narrow instanceof Operand.Computed ? Tile.ROWS : 2L * Tile.ROWS;
         return ranges
                 + (copied + (narrow.isOne() ? stride : 0) + (stride + vectors) * narrow.cols()) * Double.BYTES
@@ -222,6 +229,11 @@ final class StackedSum implements Summation {
             }
             switch (wide) {
                 case WideSide.Folded(FoldedView view)
+                when view.source() instanceof PreparedTable table && needsNoPanel && !table.squared() -> {
+                    ColumnTotals ofTile = new ColumnTotals(table.cols());
+                    schedule.add(tile -> sumPrepared(tile, table, ofTile));
+                }
+                case WideSide.Folded(FoldedView view)
                 when view.source() instanceof PreparedTable table ->
                     schedule.add(tile -> sumAlone(tile.panel(table), tile.panelRows()));
                 case WideSide.Folded(FoldedView view) -> joinStack(schedule, view);
@@ -256,6 +268,18 @@ final class StackedSum implements Summation {
                 } else {
                     schedule.accumulate(view, own, batches[k]);
                 }
+            }
+        }
+
+        /** Only the first tiles are written to a panel. */
+        private void sumPrepared(Tile tile, PreparedTable table, ColumnTotals ofTile) {
+            if (partials[0].seeksPairs()) {
+                totals[0].pair(tile.panel(table), tile.panelRows(), weights[0]);
+            }
+            partials[0].expect(weights[0], tile.count());
+            table.addWeighted(tile, weights[0], ofTile, batches[0]);
+            if (seen != null) {
+                seen.add(col -> table.column(tile, col), tile.panelRows().list(), tile.count(), ofTile.ranges());
             }
         }
 

@@ -137,7 +137,10 @@ class PreparedTableTest {
             List<Fragment[]> steps = new ArrayList<>();
             for (Cohort cohort : List.of(EVERYONE, half)) {
                 designs.forEach(design -> steps.add(new Fragment[] {
-                    gradient(cohort, design), gradient(cohort, design), new Fragment.Sums(cohort, design)
+                    gradient(cohort, design),
+                    gradient(cohort, design),
+                    new Fragment.Sums(cohort, design),
+                    new Fragment.Cross(cohort, design, Y)
                 }));
                 steps.add(
                         designs.stream().map(design -> gradient(cohort, design)).toArray(Fragment[]::new));
@@ -206,6 +209,11 @@ class PreparedTableTest {
 
         assertThat(lender.answer(gradient(EVERYONE, range(filled, 0, 40)))).isInstanceOf(Refusal.class);
         assertThat(lender.answer(new Fragment.Sums(EVERYONE, range(filled, 20, COLS))))
+                .isEqualTo(Refusal.DOMINATED_CELL);
+        assertThat(lender.answer(new Fragment.Cross(
+                        EVERYONE, range(filled, 0, 40), X.select(COLS - 2).map(UnaryOp.IS_NAN))))
+                .isInstanceOf(Refusal.class);
+        assertThat(lender.answer(new Fragment.Cross(EVERYONE, range(filled, 20, COLS), zip(Y, BinaryOp.ADD, 0.5))))
                 .isEqualTo(Refusal.DOMINATED_CELL);
         assertThat(lender.answer(gradient(EVERYONE, masked))).isEqualTo(Refusal.NARROW_FILTER);
         lender.assertAnswers(gradient(EVERYONE, middle));
