@@ -2,7 +2,6 @@ package org.larkspur.site.memory;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
 import org.larkspur.algebra.Checksum;
@@ -57,9 +56,9 @@ public final class KeptValue {
     }
 
     private void spill(int block, double[] cells, int length, long at) {
-        ByteBuffer bytes = buffer(length);
+        ByteBuffer bytes = memory.borrowBuffer(length * Double.BYTES);
         bytes.asDoubleBuffer().put(cells, 0, length);
-        checksums[block] = Checksum.of(bytes.array());
+        checksums[block] = Checksum.of(bytes);
         try (var _ = memory.diskWatch().begin()) {
             if (file == null) {
                 file = memory.newSpillFile();
@@ -72,6 +71,7 @@ public final class KeptValue {
         } catch (IOException e) {
             LOG.debug("A page could not be spilled, and will be recomputed", e);
         }
+        memory.giveBack(bytes);
     }
 
     /** Copies a block's page out, and returns whether there was one. */
@@ -83,7 +83,15 @@ public final class KeptValue {
             System.arraycopy(pages[block], 0, into, 0, lengths[block]);
             return true;
         }
-        ByteBuffer bytes = buffer(lengths[block]);
+        ByteBuffer bytes = memory.borrowBuffer(lengths[block] * Double.BYTES);
+        try {
+            return readSpilled(block, bytes, into);
+        } finally {
+            memory.giveBack(bytes);
+        }
+    }
+
+    private boolean readSpilled(int block, ByteBuffer bytes, double[] into) {
         try (var _ = memory.diskWatch().begin()) {
             while (bytes.hasRemaining()) {
                 if (file.read(bytes, spilledAt[block] + bytes.position()) < 0) {
@@ -94,11 +102,11 @@ public final class KeptValue {
             LOG.warn("A spilled page could not be read, and will be recomputed", e);
             return false;
         }
-        if (Checksum.of(bytes.array()) != checksums[block]) {
+        if (Checksum.of(bytes.flip()) != checksums[block]) {
             LOG.warn("A spilled page has changed on the disk, and will be recomputed");
             return false;
         }
-        bytes.flip().asDoubleBuffer().get(into, 0, lengths[block]);
+        bytes.asDoubleBuffer().get(into, 0, lengths[block]);
         return true;
     }
 
@@ -120,9 +128,5 @@ public final class KeptValue {
             LOG.warn("A spill file could not be closed", e);
         }
         memory.freed(memoryBytes, spilledBytes);
-    }
-
-    private static ByteBuffer buffer(int cells) {
-        return ByteBuffer.allocate(cells * Double.BYTES).order(ByteOrder.nativeOrder());
     }
 }

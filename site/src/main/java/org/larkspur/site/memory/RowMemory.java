@@ -2,11 +2,15 @@ package org.larkspur.site.memory;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.larkspur.site.store.DiskWatch;
@@ -29,6 +33,10 @@ public final class RowMemory {
 
     private static final double SHARE_OF_CONSUMERS = 1 / 8.0;
 
+    private static final int BYTES_OF_A_BUFFER = 48 << 10;
+    private static final int SPARE_BUFFERS = 32;
+
+    private final Queue<ByteBuffer> spareBuffers = new ArrayBlockingQueue<>(SPARE_BUFFERS);
     private final Allowance budget;
     private final Allowance spill;
     private final SpillDisk disk;
@@ -132,6 +140,19 @@ public final class RowMemory {
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE);
+    }
+
+    /** For one page on its way to or from the disk. Solvers read a megabyte in each iteration, which would fill the heap with garbage. */
+    ByteBuffer borrowBuffer(int bytes) {
+        ByteBuffer spare = bytes <= BYTES_OF_A_BUFFER ? spareBuffers.poll() : null;
+        ByteBuffer buffer = spare == null ? ByteBuffer.allocate(Math.max(bytes, BYTES_OF_A_BUFFER)) : spare;
+        return buffer.clear().limit(bytes).order(ByteOrder.nativeOrder());
+    }
+
+    void giveBack(ByteBuffer buffer) {
+        if (buffer.capacity() == BYTES_OF_A_BUFFER) {
+            spareBuffers.offer(buffer);
+        }
     }
 
     void freed(long memoryBytes, long spilledBytes) {
