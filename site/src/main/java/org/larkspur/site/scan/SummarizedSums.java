@@ -148,16 +148,19 @@ public final class SummarizedSums {
                     request, fragment.cohort(), CurveSummary.Plan.unclamped(limits.curves(), limits.threshold())));
             wanted.add(limits.clamps() ? summary(request, fragment.cohort(), limits) : wanted.getLast());
         }
-        return fromSummaries(request.rules(), question, allOf(wanted).join()).orElseGet(() -> {
-            plain.slowPaths().countUnprovedSums();
-            return plain.evaluate(request, fragment.cohort(), List.of(fragment))
-                    .join()
-                    .getFirst();
-        });
+        // A pass that another job began may have failed for a reason of that job's.
+        Optional<List<Summary>> found = allOf(wanted)
+                .thenApply(Optional::of)
+                .exceptionally(_ -> Optional.empty())
+                .join();
+        return found.flatMap(all -> fromSummaries(request.rules(), question, all))
+                .orElseGet(() -> plain.evaluate(request, fragment.cohort(), List.of(fragment))
+                        .join()
+                        .getFirst());
     }
 
     /** @param found for each run, that of its curves and that under its limits */
-    private static Optional<Verdict> fromSummaries(Rules rules, Question question, List<Summary> found) {
+    private Optional<Verdict> fromSummaries(Rules rules, Question question, List<Summary> found) {
         PassResult pass = found.getFirst().pass;
         ReleaseGate gate =
                 new ReleaseGate(rules, question.fragment.resultRows(), question.fragment.resultCols(), pass.refusal());
@@ -185,6 +188,7 @@ public final class SummarizedSums {
                         found.get(2 * run + 1).found.sums());
             }
             if (!proved) {
+                plain.slowPaths().countUnprovedSums();
                 return Optional.empty();
             }
         }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,6 +83,23 @@ class SummarizedSumsTest {
 
             assertThat(lender.evaluator().gauges().passes()).isEqualTo(passes);
             assertThat(lender.evaluator().slowPaths().unprovedSums()).isZero();
+        }
+    }
+
+    @Test
+    void theJobsThatWaitedForACancelledOnesSummaryGetTheirAnswers() {
+        try (Lender lender = new Lender(Map.of(LOANS, table(10 * ROWS, COLS, (_, col) -> tapeCell(col))), spill)) {
+            List<Fragment> sums = IntStream.range(0, 8)
+                    .<Fragment>mapToObj(_ -> new Fragment.Sums(HALF, filled(X, row(COLS, 0, 1))))
+                    .toList();
+            var steps = IntStream.range(0, sums.size())
+                    .mapToObj(job -> lender.submit(Lender.attempt(job), Set.of(), sums.get(job)))
+                    .toList();
+            lender.evaluator().discard(Lender.attempt(0));
+
+            for (int job = 1; job < sums.size(); job++) {
+                lender.assertRight(steps.get(job).join().getFirst(), sums.get(job));
+            }
         }
     }
 
