@@ -1057,9 +1057,23 @@ One entry for each bug, under its id.
 - [6801](6801-every-answer-is-charged.md) Every answer is charged before it is asked for
 - [6802](6802-a-slow-sites-jobs-give-way.md) A slow site's jobs give way
 - [6803](6803-the-planner-knows-the-widest-table.md) The planner knows the widest table
+- [7200](7200-K19-fit-the-remainder.md) K19: fit the remainder, and guess nothing
+- [7600](7600-the-catalog-shows-what-the-ledger-has.md) The catalog shows what the ledger has
+- [7300](7300-runs-are-compared-by-place.md) The runs' aggregates are compared by their place in the script
+- [7100](7100-an-attack-on-the-rules-for-versions.md) An attack on the rules for versions
 - [7700](7700-followers-relay.md) Followers relay to the leader
 - [7800](7800-a-models-review.md) A model's review, without a new guard
 - [7600](7600-the-catalog-shows-what-the-ledger-has.md) The catalog shows what the ledger has
 - [7300](7300-runs-are-compared-by-place.md) The runs' aggregates are compared by their place in the script
 - [7400](7400-one-fill-and-nested-levels.md) One fill for all lenders, and levels that nest between cohorts
 - [7200](7200-K19-fit-the-remainder.md) K19: fit the remainder, and guess nothing
+- [7601](7601-an-outage-costs-its-own-length.md) An outage costs its own length
+- [7602](7602-a-step-that-is-asked-again.md) A step that is asked again
+- [7401](7401-one-rule-for-two-columns-bins.md) One rule for two columns' bins
+- [7402](7402-a-shape-is-judged-once.md) A sum's shape is judged once
+- [7202](7202-why-a-solver-made-hundreds-of-passes.md) Why a solver made hundreds of passes, and why one repeated its trips
+- [7000](7000-rolling-books.md) A version serves once it has cover, and each view has its own
+- [7101](7101-a-link-follows-a-book-that-rolls.md) A link follows a book that rolls
+- [7500](7500-J3-J6-a-graded-count-in-each-pass.md) A graded secret count in each pass (J3, J6)
+- [7501](7501-weights-and-a-hessian-by-one-multiplication.md) Weights and a Hessian, by one shared multiplication
+- [7502](7502-the-first-timing-of-a-joined-fit.md) The first timing of a joined fit, which misses its targets

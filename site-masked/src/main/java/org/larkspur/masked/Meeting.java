@@ -153,7 +153,8 @@ final class Meeting {
                                 .setAnalyst(assignment.purpose().analyst().name())
                                 .setLogged(
                                         Identifiers.encode(assignment.purpose().stamp()))
-                                .setReach(reach)));
+                                .setReach(reach)
+                                .setAnchor(assignment.deal().getDealersAnchor())));
         dealer.hear(PeerWire.OptIn.getDefaultInstance());
         lacksItsDealer = false;
         return dealer;
@@ -185,7 +186,7 @@ final class Meeting {
         List<RowHistory> rewrites = RowExpr.datasetsOf(assignment.side().roots()).stream()
                 .filter(dataset -> range != null && range.isLinked(dataset))
                 .map(dataset -> range.tables().get(dataset).history())
-                .filter(history -> !history.witnesses().isEmpty())
+                .filter(RowHistory::isRewritten)
                 .toList();
         return rewrites.isEmpty()
                 ? _ -> false

@@ -68,8 +68,8 @@ public enum Refusal implements Answer {
             "Merge rare categories, or choose filters that differ in at least 50 rows, or none, at every lender."),
     UNCERTIFIED_SUM(
             ErrorCode.TOO_FEW_ROWS,
-            "a cell of this gradient over two sites' columns cannot be shown to rest on enough rows, none of them dominant",
-            "Take smaller steps or add a penalty, since steep coefficients leave few rows with a residual. Or centre the columns, cap heavy tails, and merge rare categories."),
+            "a cell of this sum over two sites' columns cannot be shown to rest on enough rows, none of them dominant",
+            "Take smaller steps or add a penalty, since steep coefficients leave few rows with a residual. Or centre the columns, cap heavy tails, and merge rare categories. A score with only a few values can be validated only if none of them is rare."),
     SCORE_OUT_OF_RANGE(
             ErrorCode.NUMERICALLY_UNSTABLE,
             "a row's score is not finite, or the partner's part of it is more than 493 from its mean",
@@ -160,8 +160,8 @@ public enum Refusal implements Answer {
             "Use fewer folds, or no segments. Test a cut point with < or >=, since any other test makes a part of the rows that lie on it. Or ask the site's owner, whose log names the part, for fewer or coarser 'segments', with rare levels pooled and rare gaps filled."),
     SMALL_BATCH(
             ErrorCode.POLICY_DENIED,
-            "the site's latest batches have too few new rows, in all or in one of its segments or folds",
-            "Use fewer folds, or no segments. Or ask the site's owner, whose log names the batch, to append more rows."),
+            "too few of the site's rows have changed with its latest publication or erasure, in all or in one of its segments or folds",
+            "Use fewer folds, or no segments. It passes once enough further loans have come or gone: the site tells its owner how many."),
     UNDECLARED_COLUMN(
             ErrorCode.POLICY_DENIED,
             "a derived column or label is not one that the site's policy admits",

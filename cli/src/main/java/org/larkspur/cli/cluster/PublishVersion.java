@@ -5,12 +5,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.cli.CommandFailure;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.PublishOptions;
 import org.larkspur.cli.client.ApiClient;
 import org.larkspur.ingest.ImportException;
+import org.larkspur.ingest.SourceFiles;
 import org.larkspur.site.SiteConfig;
 import org.larkspur.site.store.Published;
 
@@ -25,14 +27,21 @@ record PublishVersion(RunFolder folder, ClusterLayout layout, String site) {
     }
 
     /** The site keeps copies, so the caller may write its next version over the same files. */
-    Published publish(Path source, PublishOptions options) throws IOException, InterruptedException {
-        if (!Files.isDirectory(source)) {
-            throw new CommandFailure(Exit.USAGE, source + " is not a folder");
+    Published publish(Optional<Path> source, PublishOptions options) throws IOException, InterruptedException {
+        if (source.isPresent() && !Files.isDirectory(source.get())) {
+            throw new CommandFailure(Exit.USAGE, source.get() + " is not a folder");
         }
         try {
             Published published =
                     options.publish(SiteConfig.read(folder.node(site).config()), source);
-            awaitAnnouncement(published.version());
+            if (options.erases()) {
+                RetainedSources.forget(
+                        SourceFiles.in(source.orElseThrow()).keySet(),
+                        folder.node(site).source());
+            }
+            if (!options.isDryRun()) {
+                awaitAnnouncement(published.version());
+            }
             return published;
         } catch (ImportException refused) {
             throw new CommandFailure(refused.getMessage());

@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.federation;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
@@ -55,11 +57,14 @@ final class RoundTrips {
     private final LongAdder bytesFrom = new LongAdder();
     private final LongAdder bytesTo = new LongAdder();
     private long nextStep;
+    private volatile boolean mayRepeat;
+    private volatile Duration patience = Absence.USUAL_PATIENCE;
     private volatile ReplyCollector open;
 
     /** @param resumption how many leaders the attempt had before this one */
     RoundTrips(Hub hub, AttemptId attempt, long term, int resumption, long firstStep) {
         this.resumption = resumption;
+        this.mayRepeat = resumption > 0;
         this.nextStep = firstStep;
         this.hub = hub;
         this.attempt = attempt;
@@ -96,6 +101,17 @@ final class RoundTrips {
         bytesTo.add(stored.bytesToSites());
     }
 
+    /** For how long a site may be silent before a round trip that needs it fails. */
+    void waitAtMost(Duration silence) {
+        patience = silence;
+    }
+
+    void giveUpIfLost(Member member) {
+        if (member.silence().outlasts(patience)) {
+            open.unreachable(member.site());
+        }
+    }
+
     /** The try that is under way, or else the last one. */
     ReplyCollector open() {
         return open;
@@ -103,7 +119,13 @@ final class RoundTrips {
 
     /** No reply matches the new stamp. The sites that owed one are still what the attempt is waiting for. */
     void dropLastAnswers() {
+        mayRepeat = true;
         open = new ReplyCollector(new Stamp(attempt, 0, 0), Set.copyOf(open.owing()));
+    }
+
+    /** Whether a step may ask what an earlier one did: after a change of leader, a suspension, or a site's loss of its values. */
+    boolean mayRepeat() {
+        return mayRepeat;
     }
 
     boolean hasAsked(SiteId site) {
@@ -129,6 +151,10 @@ final class RoundTrips {
 
     void take(SiteReply reply) {
         bytesFrom.add(reply.bytes());
+        if (reply.outcome() instanceof SiteReply.Answered answered
+                && answered.answers().stream().anyMatch(Answer.Forgotten.class::isInstance)) {
+            mayRepeat = true;
+        }
         open.offer(reply);
     }
 
@@ -192,7 +218,7 @@ final class RoundTrips {
                     broken++;
                     countBreak(site, collector, sentAt);
                 }
-                case ReplyCollector.Unreachable(SiteId site) -> throw RoundTripFailures.unreachable(site);
+                case ReplyCollector.Unreachable(SiteId site) -> throw RoundTripFailures.unreachable(site, patience);
                 case ReplyCollector.Deposed _ -> throw RoundTripFailures.deposed();
             }
         }
@@ -229,10 +255,9 @@ final class RoundTrips {
         List<String> reasons = new ArrayList<>();
         ReplyCollector collector = open;
         for (SiteId site : collector.owing()) {
-            SiteHealth health = hub.member(site).health();
-            if (!health.reachable()) {
-                reasons.add("%s, last heard %d s ago"
-                        .formatted(site, health.silence().toSeconds()));
+            Optional<Absence> absence = hub.member(site).absence();
+            if (absence.isPresent()) {
+                reasons.add(absence.get().toString());
             } else if (collector.wasBusy(site)) {
                 reasons.add(site + ", which has too much work in hand");
             } else if (breaks.containsKey(site)) {
@@ -274,7 +299,7 @@ final class RoundTrips {
     }
 
     void requireReachable(Set<SiteId> sites) {
-        sites.forEach(site -> hub.member(site).requireReachable());
+        sites.forEach(site -> hub.member(site).requireReachable(patience));
     }
 
     private void send(Stamp stamp, Set<SiteId> sites, Request request, Set<SiteId> inFull) {

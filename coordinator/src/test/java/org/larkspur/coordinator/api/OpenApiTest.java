@@ -110,8 +110,12 @@ class OpenApiTest {
         Set<String> succeeded = new HashSet<>();
         String failed = ada.submit("{'script': 'stop'}");
         ada.awaitEnd(failed);
+        String fit = ada.submit("{'script': '# fit'}");
+        ada.awaitEnd(fit);
         for (String operation : description.operations()) {
-            for (String id : List.of(ada.complete(1, 1), failed, ada.submit("{'script': 'hold'}"), "unknown")) {
+            String lackedASite = operation.endsWith("/resume") ? failedForWantOfASite() : failed;
+            for (String id : List.of(
+                    ada.complete(1, 1), fit, failed, lackedASite, ada.submit("{'script': 'hold'}"), "unknown")) {
                 Reply reply = call(ada, operation, id);
                 description.check(operation, reply);
                 if (reply.status() < 300) {
@@ -197,12 +201,21 @@ class OpenApiTest {
         }
     }
 
+    private static String failedForWantOfASite() {
+        cluster.engine.remoteIsLost = true;
+        String id = ada.submit("{'script': 'persist', 'args': {'needs': 1}}");
+        ada.awaitEnd(id);
+        cluster.engine.remoteIsLost = false;
+        return id;
+    }
+
     private static Reply call(Analyst analyst, String operation, String id) {
         String[] parts = operation.split(" ", 2);
         String path = parts[1].replace("{id}", id)
                 .replace("{name}", "drawn")
                 .replace("{site}", "lender-01")
-                .replace("{file}", "main.js");
+                .replace("{file}", "main.js")
+                .replace("/share", "/share?analyst=bob");
         if (parts[0].equals("PUT")) {
             return analyst.put(path, "{'priority': 1}");
         }

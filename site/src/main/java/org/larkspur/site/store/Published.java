@@ -10,35 +10,54 @@ import org.larkspur.algebra.id.DatasetName;
 
 /** @param summary for the owner: a line for each dataset, with its rows before and after, and the files that were not read */
 public record Published(DataVersion version, String summary) {
-    /** @param read how many rows the folder has for each of its datasets */
+    private static final String WAITS = "These rows are stored, and wait for further changes before they are served.";
+
+    /** If so, the version is the one that served before. */
+    public boolean waits() {
+        return summary.lines().anyMatch(WAITS::equals);
+    }
+
+    /**
+     * @param served the current version afterwards
+     * @param read how many rows the folder has for each of its datasets
+     */
     static Published of(
-            DataVersion version,
-            List<DatasetChange> changes,
+            Publisher.Ready ready,
+            DataVersion served,
+            List<ViewState> views,
             Map<DatasetName, Long> read,
             List<String> strays,
-            boolean appended) {
+            PublishRequest request) {
         List<String> lines = new ArrayList<>();
-        for (DatasetChange change : changes) {
-            String line = "%s: %s (%s)"
-                    .formatted(outcomeOf(change, read.keySet(), appended), change.dataset(), change.counts());
-            lines.add(
-                    read.containsKey(change.dataset())
-                            ? line + String.format(Locale.ROOT, ", %,d rows read", read.get(change.dataset()))
-                            : line);
+        for (DatasetChange change : ready.changes()) {
+            StringBuilder line = new StringBuilder("%s: %s (%s)"
+                    .formatted(outcomeOf(change, read.keySet(), request), change.dataset(), change.counts()));
+            if (read.containsKey(change.dataset())) {
+                line.append(String.format(Locale.ROOT, ", %,d rows read", read.get(change.dataset())));
+            }
+            ready.publication()
+                    .part(change.dataset())
+                    .flatMap(Publication.Part::date)
+                    .ifPresent(day -> line.append(", as of " + day));
+            lines.add(line.toString());
             change.lostColumns().forEach(loss -> lines.add("  Warning: " + loss));
         }
         if (!strays.isEmpty()) {
             lines.add("Not read: " + String.join(", ", strays));
         }
-        return new Published(version, String.join("\n", lines));
+        ready.lack().ifPresent(_ -> lines.add(WAITS));
+        views.forEach(view -> lines.add(view.line()));
+        return new Published(served, String.join("\n", lines));
     }
 
-    private static String outcomeOf(DatasetChange change, Set<DatasetName> delivered, boolean appended) {
-        if (!delivered.contains(change.dataset())) {
+    private static String outcomeOf(DatasetChange change, Set<DatasetName> delivered, PublishRequest request) {
+        if (request.folder().isEmpty()) {
+            return "Dated";
+        } else if (!delivered.contains(change.dataset())) {
             return "Not in the folder, and served as before";
         } else if (change.before().isEmpty()) {
             return "Added";
-        } else if (appended) {
+        } else if (request.mode() == PublishRequest.Mode.APPEND) {
             return change.keepsItsTable() ? "Not appended, since it has these very rows already" : "Appended to";
         }
         return change.keepsItsTable() ? "The same rows as before" : "Replaced";

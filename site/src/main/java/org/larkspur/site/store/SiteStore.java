@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.larkspur.algebra.catalog.Freshness;
 import org.larkspur.algebra.catalog.KeyDigest;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
@@ -25,6 +30,7 @@ import org.larkspur.protocol.codec.NumberedVersion;
 import org.larkspur.protocol.codec.PublicationState;
 import org.larkspur.protocol.disk.JsonFile;
 import org.larkspur.site.store.Publication.Part;
+import org.larkspur.site.store.PublishRequest.Mode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,11 +58,19 @@ public final class SiteStore implements AutoCloseable {
     /** Held by whoever changes the disks. Pinning never takes it. */
     private final ReentrantLock disks = new ReentrantLock();
 
+    private volatile Consumer<Runnable> erasure = Runnable::run;
+
     private final LedgerConfirmations ledger = new LedgerConfirmations();
     private boolean closed;
 
     /** What the site announces. */
     public record Current(Snapshot snapshot, PublicationState publication) {}
+
+    private record Outcome(Publisher.Ready ready, DataVersion served, List<ViewState> views) {
+        Published report(Map<DatasetName, Long> read, List<String> strays, PublishRequest request) {
+            return Published.of(ready, served, views, read, strays, request);
+        }
+    }
 
     private interface Delivery {
         List<Part> to(SiteStore store) throws IOException;
@@ -172,7 +186,7 @@ public final class SiteStore implements AutoCloseable {
         this.importer = new TableImporter(directory, archive, settings);
         this.restorer = new TableRestorer(directory, archive, importer, settings.keyDigestSecret());
         this.linking = new Linking(
-                new Publisher(settings, directory, archive, restorer),
+                new Publisher(settings, directory, archive, restorer, importer),
                 importer,
                 versions,
                 this::publishLinks,
@@ -185,8 +199,17 @@ public final class SiteStore implements AutoCloseable {
         return linking;
     }
 
-    private void publishLinks(Linking.Tables tables) throws IOException {
-        publish(_ -> tables.make(), _ -> {});
+    private void publishLinks(Linking.Tables tables, boolean erases) throws IOException {
+        publish(
+                _ -> {
+                    if (versions.waiting().isPresent()) {
+                        throw new ImportException("a publication waits, so no link can be made. Publish again first");
+                    }
+                    return tables.make();
+                },
+                _ -> {},
+                false,
+                erases);
     }
 
     /** For what it announces. To read its blocks, pin it. */
@@ -201,6 +224,29 @@ public final class SiteStore implements AutoCloseable {
 
     public Pin pinCurrent() {
         return versions.pinCurrent();
+    }
+
+    /**
+     * The newest version that answers all these views, and has these datasets as the current one describes them. Otherwise the
+     * current one, whose checks then refuse the job.
+     *
+     * @param views is asked only if any view waits
+     */
+    public Pin pinAnswering(Function<Snapshot, Set<String>> views, Set<DatasetName> datasets) {
+        Pin current = pinCurrent();
+        List<Publication> held = versions.publications();
+        if (held.getLast().waitingViews().isEmpty()) {
+            return current;
+        }
+        try (current) {
+            Snapshot now = current.snapshot();
+            Optional<Pin> older = Versions.answering(held, views.apply(now)).flatMap(own -> pin(own.version()));
+            if (older.isPresent() && older.get().snapshot().describesAs(now, datasets)) {
+                return older.get();
+            }
+            older.ifPresent(Pin::close);
+            return pinCurrent();
+        }
     }
 
     /** Empty if the site does not hold that version. */
@@ -276,8 +322,37 @@ public final class SiteStore implements AutoCloseable {
         versions.keep(count);
     }
 
+    /** Those that answer some view, the current one first. */
+    public List<DataVersion> inService() {
+        return versions.inService();
+    }
+
     public List<DataVersion> versions() {
         return versions.publications().stream().map(Publication::version).toList();
+    }
+
+    /** The days that the owner has stated for that version's datasets and, if it is the current one, for their views. */
+    public Map<DatasetName, Freshness> freshnessOf(DataVersion version) {
+        Snapshot current = current();
+        List<Publication> held = versions.publications();
+        if (current.version().equals(version.whole())
+                && held.getLast().version().equals(version.whole())) {
+            return ViewState.datesOf(
+                    ViewState.allOf(held, Optional.empty(), settings.declared().get(), current.holdings()),
+                    versions.inService().stream()
+                            .filter(own -> !own.equals(current.version()))
+                            .toList());
+        }
+        return held.stream()
+                .filter(own -> own.version().equals(version.whole()))
+                .findAny()
+                .map(Publication::dates)
+                .orElse(Map.of());
+    }
+
+    /** @param guard is given what forgets the earlier versions. It runs that, and ends the jobs that were using them */
+    public void onErase(Consumer<Runnable> guard) {
+        erasure = guard;
     }
 
     /** The listener runs on the publisher's thread, once the new version is current. */
@@ -292,23 +367,42 @@ public final class SiteStore implements AutoCloseable {
 
     /** The same, with what became of each dataset. */
     public Published publishAndReport(Path folder, DroppedRows drops) throws IOException {
-        return publishFolder(folder, drops, false);
+        return publish(PublishRequest.of(folder, drops == DroppedRows.ALLOW ? Mode.REPLACE_WITH_DROPS : Mode.REPLACE));
     }
 
     /** Adds the rows of all of a folder's datasets to those that are served, or of none. To repeat it changes nothing. */
     public Published append(Path folder) throws IOException {
-        return publishFolder(folder, DroppedRows.REFUSE, true);
+        return publish(PublishRequest.of(folder, Mode.APPEND));
     }
 
-    private Published publishFolder(Path folder, DroppedRows drops, boolean append) throws IOException {
+    public Published publish(PublishRequest request) throws IOException {
+        return request.folder().isPresent() ? publishFolder(request.folder().get(), request) : redate(request);
+    }
+
+    private Published redate(PublishRequest request) throws IOException {
+        disks.lock();
+        try {
+            Publication stored = versions.stored();
+            List<Part> parts = new DateRule(request, stored).dated(stored.ownParts());
+            return publish(_ -> parts, _ -> {}, request.dryRun(), false).report(Map.of(), List.of(), request);
+        } finally {
+            disks.unlock();
+        }
+    }
+
+    private Published publishFolder(Path folder, PublishRequest request) throws IOException {
+        boolean append = request.mode() == Mode.APPEND;
+        DroppedRows drops = request.mode().drops();
         SourceStamps stamps = SourceStamps.of(folder);
         disks.lock();
         try {
-            Publication served = versions.publications().getLast();
+            Publication served = versions.stored();
             Map<DatasetName, Path> sources = SourceFiles.in(folder);
             Set<DatasetName> delivered = sources.keySet();
-            List<String> strays =
-                    StrayFiles.in(folder, delivered, current().tables().keySet());
+            List<String> strays = StrayFiles.in(
+                    folder,
+                    delivered,
+                    served.ownParts().stream().map(Part::dataset).collect(Collectors.toSet()));
             for (Part part : served.parts()) {
                 restorer.mendSchema(part);
             }
@@ -323,10 +417,14 @@ public final class SiteStore implements AutoCloseable {
                         append ? importer.first(folder, Set.of()) : importer.next(folder, drops));
                 parts.forEach(part ->
                         read.put(part.dataset(), directory.table(part.table()).rows()));
-                return append ? appender.append(sources, parts, served) : parts;
+                return new DateRule(request, served).dated(append ? appender.append(sources, parts, served) : parts);
             };
-            List<DatasetChange> changes = publish(delivery, found -> drops.check(found, folder));
-            return Published.of(current().version(), changes, read, strays, append);
+            return publish(
+                            delivery,
+                            found -> drops.check(found, folder),
+                            request.dryRun(),
+                            request.mode() == Mode.ERASE)
+                    .report(read, strays, request);
         } finally {
             disks.unlock();
         }
@@ -335,7 +433,7 @@ public final class SiteStore implements AutoCloseable {
     public DataVersion publish(Map<DatasetName, RowSource> datasets) throws IOException {
         disks.lock();
         try {
-            publish(_ -> importer.fromMemory(datasets), _ -> {});
+            publish(_ -> importer.fromMemory(datasets), _ -> {}, false, false);
             return current().version();
         } finally {
             disks.unlock();
@@ -398,7 +496,7 @@ public final class SiteStore implements AutoCloseable {
                 }
                 directory.unmapDropped();
                 directory.checks().scrub(scrubBytes);
-                restorer.scrubCopies(versions.parts(), scrubBytes);
+                restorer.scrubCopies(versions.parts(directory), scrubBytes);
             }
         } finally {
             disks.unlock();
@@ -431,24 +529,30 @@ public final class SiteStore implements AutoCloseable {
     private void publishFirst(Delivery delivery, List<UnlistedTable> unlisted) throws IOException {
         UnlistedTables earlier = UnlistedTables.in(settings.folder(), directory, archive, unlisted);
         recorder.spareUntilServing(earlier.lists());
-        publish(_ -> earlier.requireMostRowsKept(delivery.to(this), directory), _ -> {});
+        publish(_ -> earlier.requireMostRowsKept(delivery.to(this), directory), _ -> {}, false, false);
     }
 
-    private List<DatasetChange> publish(Delivery delivery, Publisher.LossCheck drops) throws IOException {
+    private Outcome publish(Delivery delivery, Publisher.LossCheck drops, boolean dryRun, boolean erases)
+            throws IOException {
         disks.lock();
         try {
             if (closed) {
                 throw new IOException("the site is stopping");
             }
             List<Publication> served = versions.publications();
-            Publisher.Ready ready = new Publisher(settings, directory, archive, restorer)
+            Publisher.Ready ready = new Publisher(settings, directory, archive, restorer, importer)
                     .prepare(
                             versions,
-                            linking.completed(delivery.to(this)),
+                            linking.completed(delivery.to(this), erases),
                             missed.get().map(NumberedVersion::version),
-                            drops);
+                            drops,
+                            erases);
+            Outcome outcome = outcomeOf(ready, erases);
+            if (dryRun) {
+                return outcome;
+            }
             Publication next = ready.publication();
-            if (!served.isEmpty()) {
+            if (!served.isEmpty() && ready.lack().isEmpty()) {
                 catchUp();
                 // A site that is behind talks to no coordinator. It may only publish again what the ledger or its disks
                 // have seen.
@@ -459,10 +563,18 @@ public final class SiteStore implements AutoCloseable {
                         .filter(dataset -> served.getLast().part(dataset).isEmpty() && !seen.contains(dataset.name()))
                         .toList());
             }
-            recorder.commit(next);
+            if (ready.lack().isPresent()) {
+                recorder.hold(next, ready.lack().get());
+            } else if (erases) {
+                linking.noteErasure();
+                recorder.commitAlone(next);
+                erasure.accept(versions::forgetAllButCurrent);
+            } else {
+                recorder.commit(next);
+            }
             catchUp();
             listeners.forEach(Runnable::run);
-            return ready.changes();
+            return outcome;
         } finally {
             try {
                 if (!closed) {
@@ -474,6 +586,27 @@ public final class SiteStore implements AutoCloseable {
                 disks.unlock();
             }
         }
+    }
+
+    private Outcome outcomeOf(Publisher.Ready ready, boolean erases) {
+        List<Publication> held = new ArrayList<>(erases ? List.of() : versions.publications());
+        if (ready.lack().isEmpty()) {
+            held.add(ready.publication());
+        }
+        return new Outcome(
+                ready,
+                held.getLast().version(),
+                settings.needsApprovals().getAsBoolean()
+                        ? ViewState.allOf(
+                                held,
+                                ready.lack(),
+                                settings.declared().get(),
+                                held.getLast().ownParts().stream()
+                                        .map(part -> directory
+                                                .table(part.table())
+                                                .holding(settings.site(), part.dataset(), Map.of()))
+                                        .toList())
+                        : List.of());
     }
 
     private void catchUp() {
