@@ -16,4 +16,11 @@ A job whose plan has at most 8 round trips and 1 MiB may take one of 100 spare p
 
 **What stays.** Accepting the whole burst costs what it did. A new leader does not know which of the jobs that it inherits are short.
 
-**Not measured.** Tests show the order. `bench --jobs 1000 --means` will show the waits.
+**Result.** One run each, on four cores with two sites and a cold JVM. 200 of the burst's scripts were only explained, and from the third second means were run one after another.
+
+| | Means | Their longest wait | The last script explained | The leader's CPU |
+|---|---|---|---|---|
+| Before | 1 | 7.8 s | 12.1 s | 43 s |
+| After | 12 | 0.40 s | 14.0 s | 50 s |
+
+The second run's CPU includes eleven more means, and both include compiling. The places and the cores were not measured. `bench --jobs 1000 --means` does that.
