@@ -226,6 +226,24 @@ class ResumptionTest {
         assertThat(world.lender1.versionsAfterUpkeep()).isOne();
     }
 
+    @Test
+    void butNotAnErasure() throws Exception {
+        world.hub()
+                .holdVersions(() -> Optional.of(
+                        Map.of(world.lender1.id, Set.of(stored.versions().get(world.lender1.id)))));
+        first.close();
+        world.advance(3);
+        assertThat(world.lender1.versionsAfterUpkeep()).isEqualTo(2);
+
+        world.lender1.eraseAllBut(2);
+        world.advance(3);
+
+        assertThat(world.lender1.store.versions()).hasSize(1);
+        assertThatThrownBy(() ->
+                        world.finish(world.begin(() -> world.hub().resume(ATTEMPT, Questions.SUBMISSION, stored))))
+                .isInstanceOf(PinnedVersionLost.class);
+    }
+
     private JobResult run(String leader, AttemptId attempt, RecoveryLog log) throws Exception {
         Submission total = new Submission(new AnalystId("ada"), "write(sum(read('loans')), 'total')", new TreeMap<>());
         Driver driver = new Driver(world.hub(leader));

@@ -116,6 +116,7 @@ final class Attempts {
     private synchronized void erase(Runnable forgetVersions) {
         forgetVersions.run();
         List<DataVersion> held = store.versions();
+        claims.keepOnly(held);
         leases.keySet().stream()
                 .filter(attempt ->
                         !held.contains(leases.get(attempt).snapshot().version().whole()))

@@ -35,6 +35,15 @@ final class Claims {
         over.forEach(this::drop);
     }
 
+    /** A pin would keep an erased version's files mapped. */
+    void keepOnly(List<DataVersion> versions) {
+        pins.keySet().stream()
+                .filter(claimant -> !versions.contains(
+                        pins.get(claimant).snapshot().version().whole()))
+                .toList()
+                .forEach(this::drop);
+    }
+
     void dropAll() {
         renew(List.of(), Map.of(), Set.of());
     }
