@@ -1,6 +1,5 @@
 package org.larkspur.cli.policy;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
@@ -25,13 +24,13 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.reference.PlainEvaluator;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Verdict;
-import org.larkspur.ingest.ImportException;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.policy.CertificateFiles;
 import org.larkspur.site.policy.JobScript;
@@ -80,18 +79,17 @@ final class Lender implements AutoCloseable {
         Secret secret = new Secret(Files.writeString(root.resolve("own.key"), "known only to this site"));
         this.store = SiteStore.open(
                 new StoreSettings(
-                                name,
-                                root.resolve("state"),
-                                root.resolve("marks"),
-                                secret,
-                                secret,
-                                () -> threshold,
-                                Duration.ZERO,
-                                List.of(),
-                                () -> true,
-                                "",
-                                true)
-                        .declaring(this.policy::current),
+                        name,
+                        root.resolve("state"),
+                        root.resolve("marks"),
+                        secret,
+                        secret,
+                        () -> threshold,
+                        Duration.ZERO,
+                        List.of(),
+                        () -> true,
+                        "",
+                        true),
                 export(book));
         this.evaluator = new Evaluator(1, 1 << 26, root.resolve("spill"));
         this.rule = new PartRule(
@@ -106,12 +104,13 @@ final class Lender implements AutoCloseable {
         return new TreeMap<>(book);
     }
 
+    /** Rows that would wait are withdrawn, so that the site has only its book. */
     void publishUnlessHeldBack(SortedMap<Long, Loan> next) throws IOException {
-        try {
-            store.publishAndReport(export(next), DroppedRows.ALLOW);
+        DataVersion before = store.current().version();
+        if (store.publishAndReport(export(next), DroppedRows.ALLOW).version().equals(before)) {
+            store.publishAndReport(export(book), DroppedRows.ALLOW);
+        } else {
             book = next;
-        } catch (ImportException heldBack) {
-            assertThat(heldBack).hasMessageContaining("TOO_FEW_ROWS");
         }
     }
 
