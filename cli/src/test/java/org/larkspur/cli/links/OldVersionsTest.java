@@ -78,6 +78,22 @@ class OldVersionsTest {
     }
 
     @Test
+    void anErasureEndsTheJobsOnEarlierVersionsAndTheirRepeats(@TempDir Path root) throws Exception {
+        try (Simulation world = new Simulation(root).started()) {
+            world.lender1.store.keepOldVersions(2);
+            Federation running = world.open("running", LOANS);
+            Submission repeat = repeatOf("first", world.open("first", LOANS));
+            world.lender1.eraseAllBut(1);
+
+            assertThat(world.lender1.store.versions()).hasSize(1);
+            assertThatThrownBy(() -> world.ask(running, firstColumnOf(LOANS))).isInstanceOf(PinnedVersionLost.class);
+            assertThatThrownBy(() -> open(world, "again", repeat)).isInstanceOf(PinnedVersionLost.class);
+            assertThat(world.ask(world.open("next", LOANS), firstColumnOf(LOANS)))
+                    .containsExactly(scalar(TestSite.sum(0, 1)), scalar(TestSite.sum(0, 0)));
+        }
+    }
+
+    @Test
     void aJobIsNotedOnTheDiskBeforeItGetsAnAnswer(@TempDir Path root) throws Exception {
         try (Simulation world = new Simulation(root).started()) {
             List<Path> synced = Syncs.during(() -> world.ask(world.open("first", LOANS), firstColumnOf(LOANS)));
