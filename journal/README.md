@@ -1077,3 +1077,6 @@ One entry for each bug, under its id.
 - [7500](7500-J3-J6-a-graded-count-in-each-pass.md) A graded secret count in each pass (J3, J6)
 - [7501](7501-weights-and-a-hessian-by-one-multiplication.md) Weights and a Hessian, by one shared multiplication
 - [7502](7502-the-first-timing-of-a-joined-fit.md) The first timing of a joined fit, which misses its targets
+- [7701](7701-answers-are-added-as-they-arrive.md) Answers are added as they arrive
+- [7702](7702-short-jobs-go-first.md) Short jobs go first
+- [7703](7703-what-explain-says-of-wide-jobs.md) What `explain` says of wide jobs
