@@ -1,11 +1,9 @@
 package org.larkspur.algebra.catalog;
 
 import java.time.LocalDate;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.larkspur.algebra.id.DataVersion;
 
 /**
@@ -20,7 +18,7 @@ public record Freshness(Map<String, LocalDate> byView, List<DataVersion> earlier
     public static final Freshness UNDATED = new Freshness(Map.of());
 
     public Freshness {
-        byView = Collections.unmodifiableMap(new TreeMap<>(byView));
+        byView = Map.copyOf(byView);
         earlier = List.copyOf(earlier);
     }
 
