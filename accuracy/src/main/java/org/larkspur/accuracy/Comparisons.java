@@ -3,6 +3,7 @@ package org.larkspur.accuracy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
@@ -55,18 +56,25 @@ final class Comparisons {
         }
     }
 
-    private final Map<Rounding.Test, List<Turn>> turns = new HashMap<>();
+    /** For each test, those of each call of {@code lapply}. */
+    private final Map<Rounding.Test, Map<Long, List<Turn>>> turns = new HashMap<>();
+
     private long cells;
 
     void note(Rounding.Test test, double left, double right) {
         cells += CELLS_OF_A_TURN;
-        turns.computeIfAbsent(test, _ -> new ArrayList<>()).add(new Turn(left, right));
+        turnsOf(test).add(new Turn(left, right));
     }
 
     /** Keeps the place of a turn that tells nothing, so that the runs' later turns stay in step. */
     void skip(Rounding.Test test) {
         cells++;
-        turns.computeIfAbsent(test, _ -> new ArrayList<>()).add(SKIPPED);
+        turnsOf(test).add(SKIPPED);
+    }
+
+    private List<Turn> turnsOf(Rounding.Test test) {
+        return turns.computeIfAbsent(test.inAnyCall(), _ -> new LinkedHashMap<>())
+                .computeIfAbsent(test.items(), _ -> new ArrayList<>());
     }
 
     /** Its memory, in doubles. */
@@ -81,9 +89,16 @@ final class Comparisons {
      */
     Map<Rounding.Test, RoundingRange> closeCalls(List<Comparisons> perturbed, double used) {
         Map<Rounding.Test, RoundingRange> reaches = new HashMap<>();
-        turns.forEach((test, own) -> {
+        turns.forEach((test, byCall) -> {
             for (Comparisons run : perturbed) {
-                List<Turn> other = run.turns.getOrDefault(test, List.of());
+                List<Turn> own = new ArrayList<>();
+                List<Turn> other = new ArrayList<>();
+                byCall.forEach((items, ours) -> {
+                    List<Turn> theirs = run.turns.getOrDefault(test, Map.of()).getOrDefault(items, List.of());
+                    int both = Math.min(ours.size(), theirs.size());
+                    own.addAll(ours.subList(0, both));
+                    other.addAll(theirs.subList(0, both));
+                });
                 RoundingRange reach = new RoundingRange(ratioReached(own, other, used), distanceReached(own, other));
                 if (reach.ratio() > 0 || reach.distance() > 0) {
                     reaches.merge(test, reach, RoundingRange::or);

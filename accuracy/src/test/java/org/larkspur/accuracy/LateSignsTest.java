@@ -27,6 +27,20 @@ class LateSignsTest {
                 .containsOnlyKeys(STOP);
     }
 
+    @Test
+    void callsOfLapplyAreComparedWithThemselvesInAnyOrder() {
+        assertThat(inCalls(0, 1, 2).closeCalls(List.of(inCalls(1e-16, 2, 1)), 0))
+                .isEmpty();
+    }
+
+    private static Comparisons inCalls(double error, int... items) {
+        Comparisons run = new Comparisons();
+        for (int item : items) {
+            run.note(new Rounding.Test(1, BinaryOp.LESS, item), item - 1 + error, 1e-12);
+        }
+        return run;
+    }
+
     private static Comparisons comparing(double lastGap) {
         return comparing(new Rounding.Test(1, BinaryOp.LESS), lastGap);
     }

@@ -3,6 +3,7 @@ package org.larkspur.coordinator.driver;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
@@ -46,6 +47,22 @@ class NoisyAggregatesTest {
             on(seed).assertRight(before + """
                     m = mean(X[, 1]); n = mean(X[, 1] * 2) / 2
                     B = spread(X[, 2], m) + spread(X[, 2], n) + 1 / spread(X[, 3], 9 + mean(X[, 2]))
+                    """);
+        }
+    }
+
+    /** Only in the script's own run is the second call's last sum known already, so that it reaches its test before the first. */
+    @Test
+    void aComparisonIsNotTakenForACloseCallWhereTheCallsOvertakeEachOther() throws InterruptedException {
+        for (int seed = 0; seed < TABLES; seed++) {
+            on(seed).assertRight("""
+                    isFlat = function(Integer j, Matrix[Double] X) return (Double flat) {
+                      m = mean(X[, j]); first = spread(X[, j], m)
+                      if (first > 0) { n = mean(X[, j] * 2) / 2 + (j == 1) } else { n = 0 }
+                      flat = 1; s = spread(X[, j], n)
+                      if (s < 1.2) flat = 2
+                    }
+                    all = lapply(list(1, 2), 'isFlat', X); B = as.scalar(all[1]) + 10 * as.scalar(all[2])
                     """);
         }
     }

@@ -15,10 +15,14 @@ import org.larkspur.language.value.Graph;
  * Tells a run's {@link Rounding} how near the cells of a central operation are to a jump in its result. Whatever rounds to
  * a whole number, compares, sorts or tests for zero must do so.
  */
-public record Discontinuities(Rounding rounding, int line, List<Central> operands) {
+public record Discontinuities(Rounding rounding, int line, long items, List<Central> operands) {
     /** Of the script's present line. Take it before a recipe runs, since that may be many lines later. */
     public static Discontinuities at(Graph graph, Central... operands) {
-        return new Discontinuities(graph.rounding(), graph.line(), List.of(operands));
+        return new Discontinuities(graph.rounding(), graph.line(), graph.items(), List.of(operands));
+    }
+
+    Rounding.Test test(BinaryOp function) {
+        return new Rounding.Test(line, function, items);
     }
 
     void of(UnaryOp function, double[] cells) {

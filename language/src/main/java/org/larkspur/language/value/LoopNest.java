@@ -66,6 +66,10 @@ public final class LoopNest {
         return shared;
     }
 
+    long items() {
+        return items;
+    }
+
     long turns() {
         return turns;
     }
