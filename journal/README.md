@@ -1060,6 +1060,8 @@ One entry for each bug, under its id.
 - [7200](7200-K19-fit-the-remainder.md) K19: fit the remainder, and guess nothing
 - [7600](7600-the-catalog-shows-what-the-ledger-has.md) The catalog shows what the ledger has
 - [7300](7300-runs-are-compared-by-place.md) The runs' aggregates are compared by their place in the script
+- [7301](7301-sums-from-shared-summaries.md) Means and deviations from shared summaries
+- [7302](7302-where-a-lenders-time-goes.md) Where a lender's time goes
 - [7100](7100-an-attack-on-the-rules-for-versions.md) An attack on the rules for versions
 - [7700](7700-followers-relay.md) Followers relay to the leader
 - [7800](7800-a-models-review.md) A model's review, without a new guard
