@@ -32,7 +32,7 @@ The next steps, by gain: no twins of X'y (about a fifth, with their tables); a g
 
 ## Fixed costs
 
-One real lender of 50,400 rows under approvals, with a profiler and the recorder on, after its warm-up of about 50 CPU seconds. It lacks the last two changes here.
+One real lender of 50,400 rows under approvals, with a profiler and the recorder on, after its warm-up of about 50 CPU seconds. It still wrote X'y to a panel, and reused no buffers.
 
 | CPU seconds, of 255 | |
 |---|---|
