@@ -45,7 +45,8 @@ An existing test caught a leak in the first build. A bin needs one new event, an
 The last needs each row's whole path, which the sum of a random mark for each served group gives in one cell. Two rows moved alike if that sum changed by the same amount.
 Groups are set aside from the last, each with cover given all the others. Adding them in order of size, as the model does, refuses an ordinary month with young loans unlabelled, for which another order is a proof.
 
-`DrawnHistoriesTest` runs 40 hostile histories through the real store, at a threshold of 3, and searches every combination.
+`DrawnHistoriesTest` runs 40 hostile histories through the real store, at a threshold of 3, and searches every combination. With the cover rule's verdict ignored, and all else left, it fails at the first history.
+A lender of 4,000 loans now advances each of two views 3 to 8 times in twelve months.
 
 ## Which flags hold a version back
 
@@ -62,6 +63,28 @@ Departures alone need 400 rows, not 50. With 60, the book would move on and leav
 - **A first version's views are taken as served,** and their classes are made at the next publication. That is also the whole migration: an earlier release's batches are marks like any other. A first import costs nothing more.
 - **An erasure at a site that admits any script serves at once,** though it differs in one row. Such a script could read the row anyway.
 - **A partner with links does not wait,** since its ranges follow the lenders.
+
+## Attacked once it was built
+
+Someone who had not built it subtracted versions on a real store, and got one borrower's value in four ways (`SubtractedVersionsTest`).
+
+| Route | Mended by |
+|---|---|
+| New loans owe their whole amount, and one old loan leaves: the change in amount less balance is its repayments | two columns must also differ among the rows that hide a rewrite. The price: `balance` is refused in a step with under 50 departures |
+| A thin bin times each side of a matured flag passes, and the two add up to the bin | each set is judged without its flags too |
+| 200 flags are set, and 199 of them cleared a month later | a row that matured in the last step does not count in the next. A longer cycle stays open |
+| Loans return under new keys with one cell changed | **not mended,** K61. Matching them column by column would cancel honest arrivals by chance, once many rows leave |
+
+## What it costs
+
+Three million loans of 40 columns, with two views, a declared outcome and 8 other flags. Each month 2.8% arrive and 2.5% leave. The heap was 192 MiB, on four hyperthreads that other work shared. One run of three months each:
+
+| | A month's publication | Tables on one disk | The list of versions |
+|---|---|---|---|
+| Any script | 7 to 9 s | 156 MiB | 1 kB |
+| Under approvals | 17 to 23 s | 166 MiB | 160 kB more for each of twelve versions |
+
+The comparison and the classes run on one thread, at about 3 µs a row. An append under approvals now reads the flags and segments of all rows, where it read none.
 
 ## What stays open
 

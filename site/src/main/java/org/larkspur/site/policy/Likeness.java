@@ -49,4 +49,14 @@ final class Likeness {
     boolean isNearCopy() {
         return alike.stream().anyMatch(i -> differing[i] > 0 && differing[i] <= (long) ODDS_OF_CHANCE * agreeing[i]);
     }
+
+    /** Whether some column that is still alike has agreed in a row. */
+    boolean mayRepeatAny() {
+        return alike.stream().anyMatch(i -> agreeing[i] > 0);
+    }
+
+    /** Whether these rows repeat a column from which the others differ. They then hide no change in that difference. */
+    boolean repeatsUnlike(Likeness others) {
+        return alike.stream().anyMatch(i -> others.differing[i] > 0 && 2 * agreeing[i] >= threshold);
+    }
 }

@@ -232,7 +232,8 @@ final class PartJudge {
                     sum.objections.add(Objection.of(Refusal.TOO_LARGE));
                 }
             };
-            summed.forEachBehind(!sum.isDivided(), workspace, add);
+            summed.forEachBehind(
+                    !sum.isDivided(), workspace, division.rewrites().withoutFlagsToo(add));
             tails.forEach(add);
             sum.sets.put(division, search);
         }

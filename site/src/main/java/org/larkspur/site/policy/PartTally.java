@@ -31,6 +31,7 @@ final class PartTally implements Division.Tally {
     private final Map<Integer, PartRules.Count> hiding = new HashMap<>();
 
     private final Map<Integer, Likeness> likenesses = new HashMap<>();
+    private final Map<Integer, Likeness> hidingLikenesses = new HashMap<>();
     private final BitSet fullParts = new BitSet();
     private Optional<Thin> thin = Optional.empty();
     private boolean meetsCohort;
@@ -73,8 +74,10 @@ final class PartTally implements Division.Tally {
     public long bytes(int partsHeld) {
         long ofValues =
                 set.summed().isEmpty() ? 0 : (1L + rewrites.size()) * (128 + 2L * Long.BYTES * rules.threshold());
-        long ofLikeness =
-                set.earlier().isEmpty() ? 0 : 512 + 9L * set.earlier().recipes().size();
+        long ofLikeness = set.earlier().isEmpty()
+                ? 0
+                : (rewrites.isEmpty() ? 1 : 2)
+                        * (512 + 9L * set.earlier().recipes().size());
         return partsHeld * (192 + ofValues + ofLikeness)
                 + Integer.BYTES * (long) division.withAllSegments().count();
     }
@@ -130,6 +133,7 @@ final class PartTally implements Division.Tally {
             counts.keySet().forEach(partsWithRows::set);
             forgetRows();
             hiding.clear();
+            hidingLikenesses.clear();
         }
         return ends;
     }
@@ -165,8 +169,9 @@ final class PartTally implements Division.Tally {
     @Override
     public boolean wantsMoved(Changes rewrite) {
         return rewrites.contains(rewrite)
-                && hiding.values().stream()
-                                .filter(count -> count.isHidden(rewrites.indexOf(rewrite)))
+                && hiding.keySet().stream()
+                                .filter(part ->
+                                        hiding.get(part).isHidden(rewrites.indexOf(rewrite)) && hidesUnlikeOthers(part))
                                 .count()
                         < division.parts().mostHeld(division.snapshot());
     }
@@ -183,6 +188,7 @@ final class PartTally implements Division.Tally {
                     .filter(row -> partBefore[row] == partOf[row] && summedBefore[row] == summed[row])
                     .forEach(members::clear);
         });
+        compareWithEarlier(summed, block.rows(), members, partOf, hidingLikenesses);
         members.stream()
                 .filter(row -> !Double.isNaN(summed[row]))
                 .forEach(row -> hidingIn(partOf[row]).addHiding(rewrites.indexOf(rewrite), summed[row]));
@@ -203,7 +209,14 @@ final class PartTally implements Division.Tally {
         }
         double[] summed = set.summed().map(block::cellsOf).orElse(null);
         if (!set.earlier().isEmpty()) {
-            compareWithEarlier(summed, block, members, partOf);
+            compareWithEarlier(summed, block, members, partOf, likenesses);
+            BitSet arrived = new BitSet();
+            for (Changes rewrite : rewrites) {
+                members.stream()
+                        .filter(row -> rewrite.history().hidesChanges(firstRow + row))
+                        .forEach(arrived::set);
+            }
+            compareWithEarlier(summed, block, arrived, partOf, hidingLikenesses);
         }
         for (int row = members.nextSetBit(0); row >= 0; row = members.nextSetBit(row + 1)) {
             if (fullParts.get(partOf[row])) {
@@ -221,8 +234,8 @@ final class PartTally implements Division.Tally {
                         hidingIn(partOf[row]).addHiding(i, summed == null ? 0 : summed[row]);
                     }
                 }
-                boolean isUnlikeOthers =
-                        set.earlier().isEmpty() || likenesses.get(partOf[row]).differsFromAll();
+                boolean isUnlikeOthers = set.earlier().isEmpty()
+                        || (likenesses.get(partOf[row]).differsFromAll() && hidesUnlikeOthers(partOf[row]));
                 fullParts.set(
                         partOf[row],
                         (count.isFull() && isUnlikeOthers) || (partsOfZeros.get(partOf[row]) && !count.isThin()));
@@ -230,14 +243,23 @@ final class PartTally implements Division.Tally {
         }
     }
 
-    private void compareWithEarlier(double[] summed, BlockValues block, BitSet members, int[] partOf) {
+    private boolean hidesUnlikeOthers(int part) {
+        return !hidingLikenesses.containsKey(part)
+                || !hidingLikenesses.get(part).mayRepeatAny();
+    }
+
+    private void compareWithEarlier(
+            double[] summed, BlockValues block, BitSet members, int[] partOf, Map<Integer, Likeness> into) {
+        if (set.earlier().isEmpty()) {
+            return;
+        }
         Map<Integer, BitSet> byPart = new HashMap<>();
         members.stream()
                 .filter(row -> !fullParts.get(partOf[row]))
                 .forEach(row ->
                         byPart.computeIfAbsent(partOf[row], _ -> new BitSet()).set(row));
-        byPart.forEach((part, rows) -> likenesses
-                .computeIfAbsent(part, _ -> new Likeness(set.earlier().recipes(), rules.threshold()))
+        byPart.forEach((part, rows) -> into.computeIfAbsent(
+                        part, _ -> new Likeness(set.earlier().recipes(), rules.threshold()))
                 .add(summed, block, rows));
     }
 
@@ -269,7 +291,9 @@ final class PartTally implements Division.Tally {
                 .map(part -> new Thin(part, firstRow, firstRow > 0, Thin.Cause.NEAR_COPY)));
         if (firstRow == 0) {
             thin = thin.or(() -> counts.keySet().stream()
-                    .filter(part -> !counts.get(part).hidesChanges())
+                    .filter(part -> !counts.get(part).hidesChanges()
+                            || (hidingLikenesses.containsKey(part)
+                                    && hidingLikenesses.get(part).repeatsUnlike(likenesses.get(part))))
                     .findFirst()
                     .map(part -> new Thin(part, 0, true)));
         }

@@ -1,7 +1,10 @@
 package org.larkspur.site.policy;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.rows.RowExpr;
@@ -58,6 +61,22 @@ final class Rewrites {
         boolean judges(long batch) {
             return batch == 0 || batch >= since;
         }
+    }
+
+    /** A flag's two sides add up to a set that no change of the flag hides, so that set is judged too. */
+    Consumer<SummedSet> withoutFlagsToo(Consumer<SummedSet> judge) {
+        if (all().stream().allMatch(rewrite -> rewrite.matured().isEmpty())) {
+            return judge;
+        }
+        Map<RowExpr, Boolean> known = new HashMap<>();
+        return set -> set.withoutAnyOf(test -> known.computeIfAbsent(test, this::readsOnlyFlags))
+                .forEach(judge);
+    }
+
+    private boolean readsOnlyFlags(RowExpr test) {
+        return RecipeColumn.of(test, 0).storedBeneath().stream()
+                .allMatch(
+                        column -> OutcomeColumn.of(column, division.snapshot()).isPresent());
     }
 
     /** Whether no row of that part has ever changed. */

@@ -2,6 +2,8 @@ package org.larkspur.site.policy;
 
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.rows.RowExpr;
@@ -33,6 +35,19 @@ record SummedSet(
 
     SummedSet summing(RowExpr column, PartRules.Term kind, ColumnOrder.Earlier unlike) {
         return new SummedSet(nonZero, zero, Optional.of(column), kind, unlike);
+    }
+
+    /** This set, and each that it becomes without some of these tests. */
+    Stream<SummedSet> withoutAnyOf(Predicate<RowExpr> tests) {
+        Stream<SummedSet> wider = Stream.concat(nonZero.stream(), zero.stream())
+                .filter(tests)
+                .map(test -> new SummedSet(without(nonZero, test), without(zero, test), summed, term, earlier));
+        return Stream.concat(Stream.of(this), wider.flatMap(set -> set.withoutAnyOf(tests)))
+                .distinct();
+    }
+
+    private static Set<RowExpr> without(Set<RowExpr> tests, RowExpr one) {
+        return tests.stream().filter(test -> !test.equals(one)).collect(Collectors.toSet());
     }
 
     Stream<RowExpr> recipes() {

@@ -322,7 +322,15 @@ final class BookChange {
     private Step stepFrom(Publication from, String view) throws IOException {
         BookTable before = bookIn(from);
         return new Step(
-                from, before, new Turnover(before, historyIn(from, view), isServedIn(from), groups, needs.threshold()));
+                from,
+                before,
+                new Turnover(
+                        before,
+                        historyIn(from, view),
+                        isServedIn(from),
+                        site.side().lastMaturedIn(partsIn(from).getFirst().coverOf(view)),
+                        groups,
+                        needs.threshold()));
     }
 
     /** A dataset that was added to the book later has a shorter one. */

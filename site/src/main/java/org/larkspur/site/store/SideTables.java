@@ -8,7 +8,9 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.ingest.RowSource;
@@ -86,6 +88,19 @@ record SideTables(TableDirectory directory, TableImporter importer) {
             }
         }
         return copies;
+    }
+
+    /** Of the keys whose flags changed last. */
+    LongPredicate lastMaturedIn(Cover cover) throws IOException {
+        LongStream.Builder found = LongStream.builder();
+        Optional<SegmentedTable> copies = cover.table(Copies.LATER_AFTER)
+                .or(() -> cover.table(Copies.AFTER))
+                .flatMap(id -> find(id, directory));
+        if (copies.isPresent()) {
+            new StoredRows(copies.get().files()).sendTo((key, _, _) -> found.add(key));
+        }
+        long[] keys = found.build().toArray();
+        return key -> Arrays.binarySearch(keys, key) >= 0;
     }
 
     static List<Map<Copies, String>> noneFor(BookGroups groups) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.site.store.RowSample.Row;
@@ -36,6 +37,7 @@ final class Turnover {
     private final BookTable before;
     private final BookTable after;
     private final BookGroups groups;
+    private final LongPredicate hadMatured;
     private final int[] common;
     private final double[] cells;
     private final boolean hasOnlyFlags;
@@ -53,12 +55,20 @@ final class Turnover {
     /**
      * @param earlier the history of the earlier version
      * @param wasServed if not, the rows that were new in it are new still
+     * @param hadMatured of the keys whose flags changed with the earlier version. To change again may be to change back
      */
-    Turnover(BookTable before, RowHistory earlier, boolean wasServed, BookGroups groups, int threshold)
+    Turnover(
+            BookTable before,
+            RowHistory earlier,
+            boolean wasServed,
+            LongPredicate hadMatured,
+            BookGroups groups,
+            int threshold)
             throws IOException {
         this.before = before;
         this.after = groups.book();
         this.groups = groups;
+        this.hadMatured = hadMatured;
         this.common = IntStream.range(0, after.fields().size())
                 .filter(field -> before.placeOf(after.fields().get(field)) >= 0)
                 .toArray();
@@ -175,7 +185,7 @@ final class Turnover {
                 || (differing == common.length && !hasOnlyFlags)
                 || (!wasServed && earlier.hidesChanges(old.position()))) {
             arrived.add(rowOf(fresh, null));
-        } else if (flags > 0) {
+        } else if (flags > 0 && !hadMatured.test(fresh.key())) {
             matured.add(rowOf(fresh, old));
         }
     }
