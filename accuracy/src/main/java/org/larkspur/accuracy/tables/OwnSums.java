@@ -1,5 +1,8 @@
 package org.larkspur.accuracy.tables;
 
+import java.util.function.UnaryOperator;
+import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,7 +24,7 @@ import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
 
 /**
- * The script's own sums of many columns and of their squares, as behind means and deviations. One stands in for its twins in the perturbed
+ * The script's own sums of many columns and of their squares, as behind means and deviations, and its X'y. One stands in for its twins in the perturbed
  * runs once the replies have told the rows, and each column's mean and size. So the script's own run may have to go a few rounds ahead.
  */
 public final class OwnSums {
@@ -40,7 +43,10 @@ public final class OwnSums {
         Matrix reply;
 
         /** Null until a twin is asked for. It then stays as it is, so that runs of the same draw ask alike. */
-        Optional<List<SumErrors.Known>> known;
+        Optional<List<ColumnMove.Known>> known;
+
+        /** Null unless it has a label, and a perturbed run has asked. */
+        Gauge gauge;
 
         boolean isAwaited;
         boolean hasStoodIn;
@@ -51,10 +57,19 @@ public final class OwnSums {
             this.design = Design.of(form.columns());
         }
 
+        boolean isLike(Question other, ColumnSum itsForm) {
+            return question.origin().equals(other.origin())
+                    && cohort().equals(other.fragment().cohort())
+                    && form.squared() == itsForm.squared()
+                    && form.label().equals(itsForm.label());
+        }
+
         Cohort cohort() {
             return question.fragment().cohort();
         }
     }
+
+    private record Gauge(Question question, Draw draw, List<ColumnMove> moves) {}
 
     private record Twin(Sum sum, List<CellErrors> errors) {}
 
@@ -66,7 +81,7 @@ public final class OwnSums {
     void asks(Question question, ToLongFunction<DatasetName> rowsOf) {
         Cohort cohort = question.fragment().cohort();
         if (sums.size() < MOST_SUMS && cohort.filters().stream().allMatch(isExact)) {
-            ColumnSum.of(question.fragment()).ifPresent(form -> {
+            ColumnSum.of(question.fragment()).filter(form -> isExact.test(form.label())).ifPresent(form -> {
                 sums.computeIfAbsent(question.lineage(), _ -> new Sum(question, form));
                 counts.put(Cohort.allOf(cohort.base()), (double) rowsOf.applyAsLong(cohort.base()));
             });
@@ -104,7 +119,7 @@ public final class OwnSums {
         boolean open = sums.values().stream()
                 .anyMatch(sum -> sum.known == null && sum.question.origin().equals(perturbed.origin()));
         Optional<Sum> twin = ColumnSum.of(perturbed.fragment())
-                .filter(_ -> open)
+                .filter(form -> open && !form.isLabelled())
                 .flatMap(form -> twinOf(perturbed, form, Design.of(form.columns()), 1))
                 .map(Twin::sum)
                 .filter(sum -> sum.known == null);
@@ -126,10 +141,10 @@ public final class OwnSums {
         return sums.containsKey(own.lineage()) && sums.get(own.lineage()).hasStoodIn;
     }
 
-    Optional<PerturbedTables.StandIn> standInFor(Question perturbed, Draw draw) {
+    /** @param forTheSites gives the question with the run's perturbed cells */
+    Optional<PerturbedTables.StandIn> standInFor(Question perturbed, Draw draw, UnaryOperator<Question> forTheSites) {
         Optional<ColumnSum> form = ColumnSum.of(perturbed.fragment())
-                .filter(_ -> sums.values().stream()
-                        .anyMatch(sum -> sum.question.origin().equals(perturbed.origin())));
+                .filter(found -> sums.values().stream().anyMatch(sum -> sum.isLike(perturbed, found)));
         if (form.isEmpty()) {
             return Optional.empty();
         }
@@ -137,29 +152,43 @@ public final class OwnSums {
         return twinOf(perturbed, form.get(), theirs, draw.amplification()).flatMap(twin -> {
             Sum sum = twin.sum;
             sum.known = sum.known == null ? knownOf(sum) : sum.known;
-            Optional<SumErrors> found = sum.known.flatMap(known -> SumErrors.of(
-                    sum.reply,
-                    sum.form.squared(),
-                    counts.get(sum.cohort()),
-                    known,
-                    theirs.columns(),
-                    twin.errors,
-                    draw));
-            sum.hasStoodIn |= found.isPresent();
-            return found.map(errors -> new PerturbedTables.StandIn(
-                    sum.question,
-                    reply -> reply instanceof Reply.Value(Matrix cells, Optional<Matrix> balances)
-                            ? Optional.of(new Reply.Value(errors.addedTo(cells, draw), balances))
-                            : Optional.of(reply)));
+            Optional<PerturbedTables.StandIn> standIn = sum.known
+                    .flatMap(known -> ColumnMove.of(known, theirs, twin.errors, draw))
+                    .flatMap(moves -> sum.form.isLabelled()
+                            ? ofProducts(sum, moves, draw, () -> forTheSites.apply(perturbed))
+                            : Optional.of(standIn(sum, sum.question, draw, _ -> SumErrors.of(
+                                    sum.reply, sum.form.squared(), counts.get(sum.cohort()), sum.known.orElseThrow(), moves))));
+            sum.hasStoodIn |= standIn.isPresent();
+            return standIn;
+        });
+    }
+
+    /** The first run that asks has the sites compute its own, which then serves the other draws. */
+    private static Optional<PerturbedTables.StandIn> ofProducts(Sum sum, List<ColumnMove> moves, Draw draw, Supplier<Question> real) {
+        if (sum.gauge == null && !draw.isAmplified()) {
+            sum.gauge = new Gauge(real.get(), draw, moves);
+        }
+        return Optional.ofNullable(sum.gauge)
+                .filter(gauge -> !gauge.draw.equals(draw))
+                .map(gauge -> standIn(sum, gauge.question, draw, measured -> SumErrors.ofProducts(
+                        sum.reply, moves, measured, gauge.moves)));
+    }
+
+    /** If either question is refused, the run asks its own. */
+    private static PerturbedTables.StandIn standIn(Sum sum, Question asked, Draw draw, Function<Matrix, SumErrors> errors) {
+        return new PerturbedTables.StandIn(asked, (plain, disturbed) -> {
+            if (sum.reply != null && sum.known.isPresent() && plain instanceof Reply.Value told && disturbed instanceof Reply.Value moved) {
+                return Optional.of(new Reply.Value(errors.apply(told.cells()).addedTo(told.cells(), moved.cells(), draw), moved.balances()));
+            }
+            sum.known = Optional.empty();
+            return Optional.empty();
         });
     }
 
     /** The nearest of its call site. Empty too if the run's cells are the script's own. */
     private Optional<Twin> twinOf(Question perturbed, ColumnSum form, Design theirs, double amplification) {
         return sums.values().stream()
-                .filter(sum -> sum.question.origin().equals(perturbed.origin())
-                        && sum.cohort().equals(perturbed.fragment().cohort())
-                        && sum.form.squared() == form.squared())
+                .filter(sum -> sum.isLike(perturbed, form))
                 .flatMap(
                         sum -> CellErrors.between(sum.design, theirs, isExact, amplification)
                                 .map(errors -> new Twin(sum, errors))
@@ -168,15 +197,15 @@ public final class OwnSums {
                 .filter(twin -> CellErrors.total(twin.errors) > 0);
     }
 
-    private Optional<List<SumErrors.Known>> knownOf(Sum sum) {
+    private Optional<List<ColumnMove.Known>> knownOf(Sum sum) {
         Double rows = counts.get(sum.cohort());
-        if (rows == null || sum.reply == null) {
+        if (rows == null || (sum.reply == null && !sum.form.isLabelled())) {
             return Optional.empty();
         }
         return sizes.of(sum.cohort(), sum.design)
                 .flatMap(norms -> meansOf(sum.cohort(), sum.design)
                         .map(means -> IntStream.range(0, means.length)
-                                .mapToObj(col -> new SumErrors.Known(
+                                .mapToObj(col -> new ColumnMove.Known(
                                         sum.design.columns().get(col),
                                         means[col],
                                         sum.form.squared()
@@ -189,7 +218,7 @@ public final class OwnSums {
     /** Empty unless every column's is known. */
     Optional<double[]> meansOf(Cohort cohort, Design design) {
         for (Sum sum : sums.values()) {
-            if (sum.reply != null && !sum.form.squared() && sum.cohort().equals(cohort) && counts.containsKey(cohort)) {
+            if (sum.reply != null && !sum.form.squared() && !sum.form.isLabelled() && sum.cohort().equals(cohort) && counts.containsKey(cohort)) {
                 sizes.noteSums(cohort, sum.design, sum.reply, counts.get(cohort));
             }
         }

@@ -2,7 +2,8 @@ package org.larkspur.accuracy.tables;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.larkspur.algebra.Lru;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
@@ -21,10 +22,10 @@ public final class PerturbedTables {
     private final Lru<List<Object>, Optional<Found>> found = new Lru<>(TABLES_REMEMBERED);
 
     /**
-     * @param question on the script's own columns
-     * @param withErrors makes the run's reply of the reply to that. It is empty if the run needs a table of its own after all, and must ask again
+     * @param question on the script's own columns, or on another run's
+     * @param withErrors makes the run's reply of the reply to that, without and with its errors of adding. It is empty if the run needs a table of its own after all, and must ask again
      */
-    public record StandIn(Question question, Function<Reply, Optional<Reply>> withErrors) {}
+    public record StandIn(Question question, BiFunction<Reply, Reply, Optional<Reply>> withErrors) {}
 
     /** @param ofProducts empty for a table that the centre gets, since that tells its columns' sizes itself */
     private record Found(OwnTables.Twin twin, Optional<TableErrors> ofProducts) {}
@@ -34,10 +35,11 @@ public final class PerturbedTables {
         this.draw = draw;
     }
 
-    public Optional<StandIn> standInFor(Question question) {
+    /** @param forTheSites gives a question with the run's perturbed cells */
+    public Optional<StandIn> standInFor(Question question, UnaryOperator<Question> forTheSites) {
         Fragment fragment = question.fragment();
         if (!OwnTables.isWideTable(fragment)) {
-            return own.sums().standInFor(question, draw);
+            return own.sums().standInFor(question, draw, forTheSites);
         }
         return found.find(keyOf(fragment))
                 .orElseGet(() -> found.keep(keyOf(fragment), search(fragment)))
@@ -47,7 +49,7 @@ public final class PerturbedTables {
                                         fragment.cohort(), table.twin.own().operands()),
                                 question.sites(),
                                 question.origin()),
-                        reply -> withErrors(fragment, table, reply)));
+                        (_, reply) -> withErrors(fragment, table, reply)));
     }
 
     private Optional<Found> search(Fragment fragment) {

@@ -1,87 +1,75 @@
 package org.larkspur.accuracy.tables;
 
+import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.rows.PreparedColumn;
 
 /**
- * What a perturbed run's cells do to the script's own sums of columns, or of their squares. A moved shift or scale changes a sum by an amount
- * that algebra gives. For a moved fill or limit, and for a library function's rounding, the sum moves by a bound.
+ * What a perturbed run's cells do to the script's own sums of columns. A moved shift or scale changes a sum by an amount that algebra gives,
+ * and all else moves it by a bound.
  */
-final class SumErrors {
-    /** With the draw it is what a fill would do if half to all of the rows had a gap. */
-    private static final double SHARE_OF_THE_ROWS = 0.5;
-
-    /** Another shift or scale rounds a cell otherwise, by half a place each. */
-    private static final double OF_A_SHIFT = Math.ulp(1.0) / 2;
-
-    /** A sum that moves by more of its terms is left to the rows, where errors may average out. */
-    private static final double LARGEST_SHARE = 0x1p-36;
-
-    private final Matrix own;
-    private final double[] changes;
-    private final double[] bounds;
-
-    /** What the script's replies have told of one of its columns, after the shift and the scale. */
-    record Known(PreparedColumn column, double mean, double rootMeanSquare) {}
-
+record SumErrors(Matrix own, double[] changes, double[] bounds) {
     private SumErrors(Matrix own) {
-        this.own = own;
-        this.changes = new double[own.values().length];
-        this.bounds = new double[own.values().length];
+        this(own, new double[own.values().length], new double[own.values().length]);
     }
 
-    /** Empty if some column's errors are too large. */
-    static Optional<SumErrors> of(
-            Matrix own,
-            boolean squared,
-            double rows,
-            List<Known> columns,
-            List<PreparedColumn> theirs,
-            List<CellErrors> cells,
-            Draw draw) {
+    /** Of plain sums, or of sums of squares. */
+    static SumErrors of(Matrix own, boolean squared, double rows, List<ColumnMove.Known> columns, List<ColumnMove> moves) {
         SumErrors errors = new SumErrors(own);
         for (int col = 0; col < columns.size(); col++) {
-            Known known = columns.get(col);
-            PreparedColumn one = known.column;
-            PreparedColumn other = theirs.get(col);
-            if (one.equals(other) && cells.get(col).relative() == 0) {
-                continue;
-            }
-            double size = known.rootMeanSquare;
-            double growth = (other.scale() - one.scale()) / one.scale();
-            double step = cells.get(col).step();
-            double limits = Math.abs(one.scale()) * CellErrors.limitsApart(one, other);
-            double fill = Math.abs(one.scale()) * CellErrors.apart(one.fill(), other.fill());
-            double rounding = draw.amplification()
-                    * (cells.get(col).isRounded()
-                            ? CellErrors.ROUNDING * (size + Math.abs(one.scale() * one.shift()))
-                            : growth == 0 && step == 0 ? 0 : OF_A_SHIFT * size);
-            double filled = fill == 0 ? 0 : Math.min(size, Math.abs(one.scale() * (one.fill() - one.shift())));
-            double ofCells = SHARE_OF_THE_ROWS * limits + rounding;
-            if (!(Math.abs(growth) * size + Math.abs(step) + limits + fill + rounding
-                    <= draw.amplification() * LARGEST_SHARE * size)) {
-                return Optional.empty();
-            }
-            double sum = own.values()[col];
-            errors.changes[col] = squared ? 2 * (growth * sum + rows * step * known.mean) : growth * sum + rows * step;
-            errors.bounds[col] = rows
-                    * (squared
-                            ? 2 * (ofCells * size + SHARE_OF_THE_ROWS * fill * filled)
-                            : ofCells + SHARE_OF_THE_ROWS * fill);
+            ColumnMove.Known known = columns.get(col);
+            PreparedColumn column = known.column();
+            ColumnMove move = moves.get(col);
+            double size = known.rootMeanSquare();
+            double filled = move.fill() == 0 ? 0 : Math.min(size, Math.abs(column.scale() * (column.fill() - column.shift())));
+            double grown = move.growth() * own.values()[col];
+            errors.changes[col] = squared ? 2 * (grown + rows * move.step() * known.mean()) : grown + rows * move.step();
+            errors.bounds[col] = rows * (squared ? 2 * (move.error() * size + move.fill() * filled) : move.inAnyRow());
         }
-        return Optional.of(errors);
+        return errors;
     }
 
-    /** @param disturbed the script's sums with the run's errors of adding. The bounds go the same way, so that the two never cancel */
-    Matrix addedTo(Matrix disturbed, Draw draw) {
-        double[] moved = disturbed.values().clone();
-        for (int col = 0; col < moved.length; col++) {
-            double sum = own.values()[col];
-            double side = moved[col] == sum ? draw.side() : Math.signum(moved[col] - sum);
-            moved[col] += changes[col] + side * draw.sizeFor(sum) * bounds[col];
+    /**
+     * Of products with a label. Nothing tells a label's sum or size, so one run is given perturbed cells. Its steps show the sum, and what they
+     * leave shows how far an error in each column carries. That may be little by chance, so none is taken to carry less than the median does.
+     */
+    static SumErrors ofProducts(Matrix own, List<ColumnMove> moves, Matrix measured, List<ColumnMove> itsMoves) {
+        double[] sums = own.values();
+        double[] apart = new double[sums.length];
+        Arrays.setAll(apart, col -> measured.values()[col] - sums[col] - itsMoves.get(col).growth() * sums[col]);
+        double label = median(IntStream.range(0, sums.length).mapToDouble(col -> apart[col] / itsMoves.get(col).step()));
+        double[] carried = new double[sums.length];
+        Arrays.setAll(carried, col -> Math.abs(apart[col] - itsMoves.get(col).step() * label) / itsMoves.get(col).inAnyRow());
+        double least = median(Arrays.stream(carried));
+        SumErrors errors = new SumErrors(own);
+        for (int col = 0; col < sums.length; col++) {
+            ColumnMove move = moves.get(col);
+            errors.changes[col] = move.growth() * sums[col] + move.step() * label;
+            errors.bounds[col] = move.inAnyRow() * (Double.isFinite(carried[col]) ? Math.max(carried[col], least) : least);
         }
-        return new Matrix(disturbed.rows(), disturbed.cols(), moved);
+        return errors;
+    }
+
+    /** Of those that are finite, or else zero. */
+    private static double median(DoubleStream values) {
+        double[] sorted = values.filter(Double::isFinite).sorted().toArray();
+        return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+    }
+
+    /**
+     * @param asked the reply to the question that stands in
+     * @param disturbed the same with the run's errors of adding. The bounds go the same way, so that the two never cancel
+     */
+    Matrix addedTo(Matrix asked, Matrix disturbed, Draw draw) {
+        double[] moved = own.values().clone();
+        for (int col = 0; col < moved.length; col++) {
+            double ofAdding = disturbed.values()[col] - asked.values()[col];
+            double side = ofAdding == 0 ? draw.side() : Math.signum(ofAdding);
+            moved[col] += ofAdding + changes[col] + side * draw.sizeFor(moved[col]) * bounds[col];
+        }
+        return new Matrix(own.rows(), own.cols(), moved);
     }
 }

@@ -141,6 +141,22 @@ class OneTableTest {
                 .hasSizeLessThanOrEqualTo(SUMS_OF_A_SCRIPT);
     }
 
+    @ParameterizedTest
+    @MethodSource("preparations")
+    void oneRunsProductWithTheLabelServesTheOthers(String preparation) throws InterruptedException {
+        assertRight(solver(withRareColumns(preparation), USUAL));
+
+        assertThat(received(Fragment.Cross.class).distinct()).hasSizeBetween(1, 2);
+    }
+
+    /** The label's large mean multiplies the rounding of the columns' means. */
+    @Test
+    void theOthersStillMeetTheLabelsSize() {
+        String script = "X = log(1 + known); X = (X - colMeans(X)) / colSds(X); B = t(X) %*% (y + 1e7)";
+
+        assertThatThrownBy(() -> scripts.run(script, FROM_THE_ROWS)).hasMessageContaining("rounding alone");
+    }
+
     /** Each is magnified until only the errors of the cells, and not those of adding them, can reach the tolerance. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
