@@ -2,10 +2,13 @@
 
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
+from contextvars import ContextVar
+from dataclasses import is_dataclass
+from datetime import date
 from functools import partial, wraps
-from typing import TYPE_CHECKING, Any, ParamSpec, TypeVar
+from typing import TYPE_CHECKING, Any, ParamSpec, TypeVar, cast
 
-from . import _able, errors
+from . import _able, _transcript, errors
 from ._selection import Selection
 from .catalog import Dataset
 from .job import Result
@@ -18,6 +21,9 @@ TRIES = 3
 P = ParamSpec("P")
 T = TypeVar("T")
 
+_AS_OF: ContextVar[dict[str, date | None]] = ContextVar("as_of")
+"""The dates of the rows that the current call's jobs have read."""
+
 
 def restarting(call: Callable[P, T]) -> Callable[P, T]:
     """For a public call that takes a `Snapshot`: if a site publishes meanwhile, it starts again from the catalog.
@@ -28,15 +34,40 @@ def restarting(call: Callable[P, T]) -> Callable[P, T]:
     def on_one_version(*args: P.args, **options: P.kwargs) -> T:
         for _ in range(TRIES - 1):
             with suppress(errors.VersionUnavailable):
-                return call(*args, **options)
-        return call(*args, **options)
+                return _dated(partial(call, *args, **options))
+            _transcript.current().forget()
+        return _dated(partial(call, *args, **options))
 
     @wraps(call)
     def restarted(*args: P.args, **options: P.kwargs) -> T:
         client, run = _client_of(args[0] if args else options.get("model")), partial(on_one_version, *args, **options)
-        return _able.among_able(client, run) if getattr(client, "_able", False) else run()
+        return _transcript.resumable(partial(_able.among_able, client, run) if getattr(client, "_able", False) else run)
 
     return restarted
+
+
+def _note(dates: Mapping[str, date | None]) -> None:
+    """Of a call whose jobs have different cohorts, the earliest counts."""
+    known = _AS_OF.get({})
+    for site, day in dates.items():
+        before = known.get(site, day)
+        known[site] = day and before and min(day, before)
+
+
+def _dated(call: Callable[[], T]) -> T:
+    """A frame has the dates in `attrs`, as text, since pandas writes those as JSON. A model keeps those of its fit."""
+    dates: dict[str, date | None] = {}
+    outer = _AS_OF.set(dates)
+    try:
+        result: Any = call()
+    finally:
+        _AS_OF.reset(outer)
+    _note(dates)
+    if hasattr(result, "attrs"):
+        result.attrs["as_of"] = {site: day and day.isoformat() for site, day in dates.items()}
+    elif is_dataclass(result):
+        vars(result)["as_of"] = dates
+    return cast(T, result)
 
 
 def _client_of(subject: Any) -> Any:
@@ -48,13 +79,16 @@ def _client_of(subject: Any) -> Any:
 class Snapshot:
     """The catalog as one call read it. The call's arguments take their columns, levels and sites from it.
 
-    So all of the call's jobs go through `run`, which gives out no result of any other version.
+    So all of the call's jobs go through `run`, which gives out no result of any other version. A cohort's may be an
+    earlier one that the catalog names, and that has the same columns.
     """
 
     def __init__(self, client: "Client") -> None:
         self.client = _able.answering(client)
-        self.catalog = self.client.datasets()
+        self.catalog: dict[str, Dataset] = _transcript.current().catalog(self.client)
         self._versions = _versions(self.catalog, self.catalog)
+        holdings = [held for dataset in self.catalog.values() for held in dataset.federation_map]
+        self._earlier = {(held.site, version) for held in holdings for version in held.earlier_versions}
 
     def select(self, dataset: str, where: str | None) -> Selection:
         return Selection(self.catalog, dataset, where, self._require_unknown, bool(self.client._choices))
@@ -70,18 +104,19 @@ class Snapshot:
     ) -> Result:
         """`datasets` are those of the catalog that the script reads."""
         try:
-            result = self.client.run(script, args, tolerance=tolerance, force=force)
-        except (errors.Unavailable, errors.Unauthorized, errors.Cancelled):
+            result = _transcript.current().run(self.client, script, args, tolerance=tolerance, force=force)
+        except (errors.Unavailable, errors.Unauthorized, errors.Cancelled, errors.SiteUnreachable):
             raise
         except errors.LarkspurError:
             # A script for one version may fail on the next, and some callers take a refusal for an answer.
             self._require_current(datasets)
             raise
         for site, version in result.versions.items():
-            if self._versions.get(site, version) != version:
+            if self._versions.get(site, version) != version and (site, version) not in self._earlier:
                 raise _published(site)
         if result.versions.keys() != _versions(self.catalog, datasets).keys():
             self._require_current(datasets)
+        _note(result.as_of)
         return result
 
     def _require_unknown(self, dataset: str) -> None:

@@ -10,9 +10,9 @@ import pytest
 from larkspur import errors
 from numpy.testing import assert_allclose
 from sklearn.linear_model import LogisticRegression, Ridge
+from sklearn.metrics import roc_auc_score
 
 from ...harness.cluster import eventually, running_cluster
-from ..known.marks import known_issue
 from .real_keys import EVERYONE, left_join, write, write_policy
 
 PEOPLE = EVERYONE[:8000]
@@ -189,7 +189,6 @@ def test_a_joined_ridge_runs_on_a_fifth_of_the_rows(client):
     assert_allclose(model.coef_, Ridge().fit(cohort[["amount", "s0"]], cohort.margin).coef_, rtol=1e-9)
 
 
-@known_issue("J3: a joined logit cannot be certified on a cohort of hundreds", symptom="a cell of this gradient")
 def test_a_joined_logit_runs_on_a_fifth_of_the_rows(client):
     model = larkspur.LogisticRegression(penalty=None, client=client)
     refusal = _refusal(model, "bad", ["amount", "bureau.s0"], where='term == "long"')
@@ -200,7 +199,27 @@ def test_a_joined_logit_runs_on_a_fifth_of_the_rows(client):
     assert_allclose(model.coef_, exact.coef_, rtol=1e-9, atol=1e-10)
 
 
-@known_issue("J4: a range's changed values need new rows", symptom="has only 0 new rows")
+def test_a_joined_scorecard_is_cross_validated(client):
+    model = larkspur.LogisticRegression(encoding="woe", bins=4, penalty=None, client=client)
+
+    checked = larkspur.cross_validate(model, "loans", "bad", ["margin", "bureau.s0"], cv=3)
+
+    fold = checked.estimators[1]
+    alone = model.fit("loans", "bad", ["margin", "bureau.s0"], where="fold(3, 0) != 2")
+    assert_allclose(fold.coef_, alone.coef_, rtol=1e-9)
+    assert np.isfinite(alone.summary().std_error).all()
+    assert checked.folds.auc[2] == pytest.approx(alone.validate("loans", "bad", where="fold(3, 0) == 2").auc, abs=0.005)
+    assert checked.pooled.rows == checked.folds.rows.sum() == len(JOINED)
+    exact = roc_auc_score(JOINED.bad, fold.predict_proba(JOINED.assign(**{"bureau.s0": JOINED.s0}))[:, 1])
+    assert checked.pooled.auc == pytest.approx(exact, abs=0.015)
+
+
+def test_a_flag_of_misses_withholds_the_standard_errors_whose_hessian_would_have_its_one_hit(client):
+    model = larkspur.LogisticRegression(client=client).fit("loans", "bad", ["thin", "bureau.s0"])
+
+    assert np.isfinite(model.coef_).all() and model.summary().std_error.isna().all()
+
+
 def test_a_partner_may_refresh_its_values(cluster, tmp_path):
     refreshed = BUREAU.assign(s0=BUREAU.s0 + np.random.default_rng(7).normal(0, 0.1, len(BUREAU)))
     published = cluster.command("publish", "credit", write(tmp_path / "next", bureau=refreshed), check=False)

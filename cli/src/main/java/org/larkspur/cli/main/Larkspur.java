@@ -1,9 +1,11 @@
 package org.larkspur.cli.main;
 
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import org.larkspur.algebra.ByteSize;
 import org.larkspur.cli.CommandFailure;
+import org.larkspur.cli.DateOption;
 import org.larkspur.cli.Exit;
 import org.larkspur.cli.analyst.AnchorCommand;
 import org.larkspur.cli.analyst.ApproveCommand;
@@ -17,6 +19,7 @@ import org.larkspur.cli.analyst.LibraryCommand;
 import org.larkspur.cli.analyst.LoginCommand;
 import org.larkspur.cli.analyst.OperatorCommand;
 import org.larkspur.cli.analyst.RepeatCommand;
+import org.larkspur.cli.analyst.ResumeCommand;
 import org.larkspur.cli.analyst.RunCommand;
 import org.larkspur.cli.audit.AuditCommand;
 import org.larkspur.cli.cluster.ClusterCommand;
@@ -56,6 +59,7 @@ import picocli.CommandLine.ScopeType;
             JobsCommand.class,
             FetchCommand.class,
             RepeatCommand.class,
+            ResumeCommand.class,
             CancelCommand.class,
             ConsoleCommand.class,
             OperatorCommand.class,
@@ -113,6 +117,7 @@ public final class Larkspur {
                 .exitCodeListHeading("%nExit codes:%n")
                 .exitCodeList(Exit.meanings());
         return larkspur.registerConverter(ByteSize.class, ByteSize::parse)
+                .registerConverter(LocalDate.class, DateOption::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler(Larkspur::report);

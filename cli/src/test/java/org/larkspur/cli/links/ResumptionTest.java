@@ -9,10 +9,13 @@ import static org.larkspur.cli.links.Questions.scoreOf;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,6 +25,8 @@ import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
+import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.driver.Driver;
 import org.larkspur.coordinator.driver.JobResult;
 import org.larkspur.coordinator.driver.RunOptions;
@@ -191,6 +196,34 @@ class ResumptionTest {
 
         assertThat(world.lender1.versionsAfterUpkeep()).isEqualTo(2);
         assertThat(world.ask(resume(), scoreOf(LOANS))).containsExactly(SUM, SUM);
+    }
+
+    @Test
+    void aHeldVersionOutlastsItsAttemptACutAndANewLeaderUntilItIsLetGo() throws Exception {
+        AtomicReference<Map<SiteId, Set<DataVersion>>> held = new AtomicReference<>(
+                Map.of(world.lender1.id, Set.of(stored.versions().get(world.lender1.id))));
+        world.hub().holdVersions(() -> Optional.of(held.get()));
+        world.advance(3);
+        first.close();
+        world.cut("lender-1");
+        world.advance(600);
+        world.kill(Simulation.FIRST);
+        world.hub(Simulation.SECOND).holdVersions(Optional::empty);
+        world.hub(Simulation.SECOND).lead(2);
+        world.heal("lender-1");
+        world.advance(40);
+        assertThat(world.lender1.versionsAfterUpkeep()).isEqualTo(2);
+        world.hub(Simulation.SECOND).holdVersions(() -> Optional.of(held.get()));
+        world.advance(40);
+        assertThat(world.lender1.versionsAfterUpkeep()).isEqualTo(2);
+
+        Federation second = resume();
+        assertThat(world.ask(second, scoreOf(LOANS))).containsExactly(SUM, SUM);
+        second.close();
+        held.set(Map.of());
+        world.advance(3);
+
+        assertThat(world.lender1.versionsAfterUpkeep()).isOne();
     }
 
     private JobResult run(String leader, AttemptId attempt, RecoveryLog log) throws Exception {

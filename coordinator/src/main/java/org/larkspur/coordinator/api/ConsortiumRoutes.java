@@ -13,6 +13,7 @@ import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.FederationMap;
+import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.LinkState;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.id.DataVersion;
@@ -60,7 +61,9 @@ final class ConsortiumRoutes {
             long firstRow,
             long rows,
             int leastLenders,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<Double>> segments) {}
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<Double>> segments,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> asOf,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> earlierVersions) {}
 
     private record Site(
             String name,
@@ -197,6 +200,12 @@ final class ConsortiumRoutes {
                 .toList();
     }
 
+    private static Map<String, String> datesOf(Holding holding) {
+        Map<String, String> dates = new TreeMap<>();
+        holding.freshness().byView().forEach((view, day) -> dates.put(view, day.toString()));
+        return dates;
+    }
+
     private static Dataset describe(FederationMap map, Catalog catalog, Map<String, String> versions) {
         List<Range> ranges = map.holdings().stream()
                 .map(holding -> new Range(
@@ -205,7 +214,11 @@ final class ConsortiumRoutes {
                         map.firstRowAt(holding.site()),
                         holding.rows(),
                         catalog.leastLenders(holding.site()),
-                        catalog.cohortTerms(holding.site()).segmentsOf(map.dataset())))
+                        catalog.cohortTerms(holding.site()).segmentsOf(map.dataset()),
+                        datesOf(holding),
+                        holding.freshness().earlier().stream()
+                                .map(DataVersion::name)
+                                .toList()))
                 .toList();
         List<String> sameKeys = catalog.datasets().stream()
                 .filter(other -> !other.dataset().equals(map.dataset()) && other.hasKeysOf(map))

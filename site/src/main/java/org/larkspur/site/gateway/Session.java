@@ -182,7 +182,9 @@ final class Session {
                 versions.put(running.get(i), new DataVersion(beat.getVersions(i)));
             }
         }
-        attempts.renew(beat.getTerm(), running, versions, beat.getNamesAll());
+        Set<DataVersion> held =
+                beat.getHeldVersionsList().stream().map(DataVersion::new).collect(Collectors.toSet());
+        attempts.renew(beat.getTerm(), running, versions, held, beat.getNamesAll());
         witness(beat.getTerm(), beat.getLedger());
         storeHolders(beat.getTerm(), beat.getHolders());
         if (beat.getRecordedPublication() > 0) {
@@ -227,7 +229,8 @@ final class Session {
     }
 
     private CatalogAnnouncement announcementOf(Snapshot snapshot) {
-        return CatalogAnnouncement.of(snapshot, attempts.policy(), masked.terms(), site.failedLinks());
+        return CatalogAnnouncement.of(
+                snapshot, attempts.policy(), masked.terms(), site.failedLinks(), site.freshnessOf(snapshot.version()));
     }
 
     private void open(Wire.Open open) {
@@ -241,6 +244,7 @@ final class Session {
         Set<DatasetName> datasets;
         List<SiteId> sites;
         Set<SiteId> included;
+        Map<SiteId, DataVersion> pinned = new HashMap<>();
         Optional<DataVersion> resumed;
         Optional<JobId> repeats;
         try {
@@ -251,6 +255,7 @@ final class Session {
             included = Stream.concat(
                             sites.stream(), open.getOtherSitesList().stream().map(SiteId::new))
                     .collect(Collectors.toSet());
+            open.getPinnedVersionsMap().forEach((other, name) -> pinned.put(new SiteId(other), new DataVersion(name)));
             resumed = Optional.of(open.getResumedVersion())
                     .filter(name -> !name.isEmpty())
                     .map(DataVersion::new);
@@ -271,7 +276,10 @@ final class Session {
             refusals.granted(new Attempts.Refused<>(Refusal.FEW_LENDERS), purpose);
             return;
         }
-        if (repeats.isPresent() && resumed.filter(site::isRetired).isPresent() && !wasServed.test(own)) {
+        if (repeats.isPresent()
+                && !open.getCarriesOn()
+                && resumed.filter(site::isRetired).isPresent()
+                && !wasServed.test(own)) {
             refusals.granted(new Attempts.Refused<>(Refusal.VERSION_GONE), purpose);
             return;
         }
@@ -284,6 +292,7 @@ final class Session {
                                 first,
                                 datasets,
                                 included,
+                                pinned,
                                 resumed),
                         purpose)
                 .ifPresent(grant -> {

@@ -8,13 +8,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
-import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.store.RowHistory;
+import org.larkspur.site.store.Changes;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 import org.larkspur.site.survey.GroupSurvey;
@@ -26,7 +26,7 @@ import org.larkspur.site.survey.GroupSurvey;
  * @param cohort the sum's own parts
  * @param end where the last batch that has rows of the cohort ends. The sum is judged as it was in that version
  * @param batches the first row that is new since each earlier version
- * @param rewritten those of its datasets in which a version has dropped, changed or moved rows
+ * @param changes of those of its datasets in which a version has dropped, changed or moved rows
  */
 record Division(
         Snapshot snapshot,
@@ -36,7 +36,7 @@ record Division(
         SummedSet cohort,
         long end,
         NavigableSet<Long> batches,
-        List<DatasetName> rewritten) {
+        List<Changes> changes) {
     private static final int RECIPES_AT_ONCE = 128;
     private static final long BYTES_AT_ONCE = 6L << 20;
 
@@ -48,16 +48,26 @@ record Division(
         long bytes(int partsHeld);
 
         /** How many pairs of {@link ColumnSet}s it is still comparing. */
-        int openPairs();
+        default int openPairs() {
+            return 0;
+        }
 
         /** Stops comparing what these counts show to be identical or disjoint. That changes no judgement. */
-        void narrow(PairCounts counts);
+        default void narrow(PairCounts counts) {}
+
+        /** Whether the rows that have left or matured with that rewrite could still matter to it. */
+        default boolean wantsMoved(Changes rewrite) {
+            return false;
+        }
+
+        /** They come before the table's own. */
+        default void addMoved(Changes rewrite, MovedRows.Block block) {}
 
         /** Adds a run of one block's rows. */
         void add(BlockValues block, int[] partOf, long firstRow, int from, int to);
 
         /** Judges the rows that have been added, which begin at this one: those since an earlier version, or all. */
-        void judge(long firstRow);
+        default void judge(long firstRow) {}
 
         /** Ends the count if the rows before this one can change nothing, given that so many parts have rows. */
         boolean endsAt(long row, int partsHeld);
@@ -72,7 +82,12 @@ record Division(
     GroupSurvey.Strata strata() {
         long[] firstRows = LongStream.concat(LongStream.of(0), batches.stream().mapToLong(row -> row))
                 .toArray();
-        return new GroupSurvey.Strata(parts.asRecipe(), (int) parts.mostHeld(snapshot), firstRows, rewrites(), end);
+        return new GroupSurvey.Strata(
+                parts.asRecipe(),
+                (int) parts.mostHeld(snapshot),
+                firstRows,
+                rewrites().all().stream().map(Changes::history).toList(),
+                end);
     }
 
     /** The gate may then have judged these rows only together with other lenders' ranges. */
@@ -81,17 +96,15 @@ record Division(
     }
 
     boolean hasEarlierVersions() {
-        return !batches.isEmpty() || !rewritten.isEmpty();
+        return !batches.isEmpty() || !changes.isEmpty();
     }
 
-    List<RowHistory> rewrites() {
-        return rewritten.stream()
-                .map(dataset -> snapshot.tables().get(dataset).history())
-                .toList();
+    Rewrites rewrites() {
+        return new Rewrites(this);
     }
 
     Division ofAllParts() {
-        return new Division(snapshot, table, parts, withAllSegments, SummedSet.ALL, end, batches, rewritten);
+        return new Division(snapshot, table, parts, withAllSegments, SummedSet.ALL, end, batches, changes);
     }
 
     /** Only the parts and the batches. */
@@ -100,8 +113,7 @@ record Division(
     }
 
     Division endingAt(long row) {
-        return new Division(
-                snapshot, table, parts, withAllSegments, cohort, row, batches.headSet(row, false), rewritten);
+        return new Division(snapshot, table, parts, withAllSegments, cohort, row, batches.headSet(row, false), changes);
     }
 
     /** Reads back to the cohort's last row, and gives the end of its batch. */
@@ -136,14 +148,14 @@ record Division(
                         cohort,
                         end,
                         batches,
-                        rewritten));
+                        changes));
     }
 
     Lineage lineage() {
         return cohort.nameWithin(Lineage.of("division")
                 .add(parts.lineage())
                 .add(withAllSegments.lineage())
-                .add(end + " " + batches + " " + rewritten)
+                .add(end + " " + batches + " " + changes)
                 .build());
     }
 
@@ -178,6 +190,7 @@ record Division(
         if (open.isEmpty()) {
             return;
         }
+        rewrites().all().forEach(rewrite -> addMoved(rewrite, open, workspace));
         Optional<PairCounts> counts = Optional.empty();
         try (ColumnReader reader = new ColumnReader(workspace)) {
             for (int index = (int) ((end - 1) / Table.BLOCK_ROWS); !open.isEmpty(); index--) {
@@ -192,6 +205,23 @@ record Division(
                 }
             }
         }
+    }
+
+    private void addMoved(Changes rewrite, List<Tally> tallies, Workspace workspace) {
+        Function<List<Tally>, List<RowExpr>> recipesOf =
+                some -> Stream.concat(parts.recipes().stream(), some.stream().flatMap(Tally::recipes))
+                        .toList();
+        List<Tally> open = new ArrayList<>(tallies);
+        open.removeIf(tally -> !MovedRows.canEvaluate(rewrite, recipesOf.apply(List.of(tally))));
+        MovedRows.read(
+                rewrite,
+                rewrites().isOfFlags(rewrite),
+                () -> {
+                    open.removeIf(tally -> !tally.wantsMoved(rewrite));
+                    return Optional.of(open).filter(some -> !some.isEmpty()).map(recipesOf);
+                },
+                workspace,
+                block -> open.forEach(tally -> tally.addMoved(rewrite, block)));
     }
 
     private void add(BlockValues block, long firstRow, List<Tally> open, int partsHeld) {

@@ -28,18 +28,27 @@ public record People(int rowsPerPerson, Optional<Link> link) {
      *
      * @param follows the lender's dataset
      * @param matchedWith names the partner's people at the time of a private match. Empty if the lender named every borrower
+     * @param erasure see {@link LenderVersions}
      */
-    public record Lent(SiteId lender, DatasetName follows, DataVersion version, KeyDigest keys, String matchedWith) {}
+    public record Lent(
+            SiteId lender,
+            DatasetName follows,
+            DataVersion version,
+            KeyDigest keys,
+            String matchedWith,
+            String erasure) {}
 
     /**
      * Of the two tables that a partner keeps for one lender: see {@link LinkedRange}.
      *
      * @param isList whether this is the list of the range's people, and not its rows
-     * @param isStale whether the partner has had other people since the private match. No job sees the range then. It stays only so that
-     *     the next can be compared with it
+     * @param isStale whether the partner has had other people since the private match, or the lender has erased a borrower. No job
+     *     sees the range then. It stays only so that the next can be compared with it
      * @param rowsPerPersonInAll the most rows that one person has in all the dataset's ranges together
+     * @param slot see {@link RangeSlots}
      */
-    public record Link(DatasetName dataset, Lent lent, boolean isList, boolean isStale, int rowsPerPersonInAll) {
+    public record Link(
+            DatasetName dataset, Lent lent, boolean isList, boolean isStale, int rowsPerPersonInAll, int slot) {
         SiteId lender() {
             return lent.lender;
         }
@@ -83,13 +92,26 @@ public record People(int rowsPerPerson, Optional<Link> link) {
 
     People withRowsInAll(int rows) {
         return new People(
-                rowsPerPerson, link.map(own -> new Link(own.dataset, own.lent, own.isList, own.isStale, rows)));
+                rowsPerPerson,
+                link.map(own -> new Link(own.dataset, own.lent, own.isList, own.isStale, rows, own.slot)));
     }
 
     People stale() {
         return new People(
                 rowsPerPerson,
-                link.map(own -> new Link(own.dataset, own.lent, own.isList, true, own.rowsPerPersonInAll)));
+                link.map(own -> new Link(own.dataset, own.lent, own.isList, true, own.rowsPerPersonInAll, own.slot)));
+    }
+
+    People inSlot(int slot) {
+        return new People(
+                rowsPerPerson,
+                link.map(
+                        own -> new Link(own.dataset, own.lent, own.isList, own.isStale, own.rowsPerPersonInAll, slot)));
+    }
+
+    /** Whether this is a range of that dataset, or a range's list. */
+    boolean isRangeOf(DatasetName dataset) {
+        return link.filter(own -> own.dataset.equals(dataset)).isPresent();
     }
 
     boolean isList() {
@@ -112,7 +134,8 @@ public record People(int rowsPerPerson, Optional<Link> link) {
                 new KeyDigest(
                         json.required("keys_high").asLong(),
                         json.required("keys_low").asLong()),
-                json.required("matched_with").asText());
+                json.required("matched_with").asText(),
+                json.path("erasure").asText());
         return new People(
                 rows,
                 Optional.of(new Link(
@@ -120,7 +143,8 @@ public record People(int rowsPerPerson, Optional<Link> link) {
                         lent,
                         json.required("is_list").asBoolean(),
                         json.required("is_stale").asBoolean(),
-                        json.required("rows_per_person_in_all").asInt())));
+                        json.required("rows_per_person_in_all").asInt(),
+                        json.path("slot").asInt())));
     }
 
     @JsonValue
@@ -133,9 +157,11 @@ public record People(int rowsPerPerson, Optional<Link> link) {
                         .put("keys_high", own.lent.keys.high())
                         .put("keys_low", own.lent.keys.low())
                         .put("matched_with", own.lent.matchedWith)
+                        .put("erasure", own.lent.erasure)
                         .put("is_list", own.isList)
                         .put("is_stale", own.isStale)
-                        .put("rows_per_person_in_all", own.rowsPerPersonInAll))
+                        .put("rows_per_person_in_all", own.rowsPerPersonInAll)
+                        .put("slot", own.slot))
                 .orElse(json);
     }
 }

@@ -36,9 +36,9 @@ public record Snapshot(
         this(version, tables, Map.of());
     }
 
-    /** The name of the same publication as a job sees it that includes only these sites. */
-    public DataVersion versionAmong(Set<SiteId> included) {
-        return links.versionAmong(version, included);
+    /** The name of the same publication as a job sees it that includes only these sites, and has pinned these versions at them. */
+    public DataVersion versionAmong(Set<SiteId> included, Map<SiteId, DataVersion> pinned) {
+        return links.versionAmong(version, included, pinned);
     }
 
     /** Empty if this publication has no such name. */
@@ -83,5 +83,16 @@ public record Snapshot(
 
     public List<Holding> holdings() {
         return tables.values().stream().map(Table::holding).toList();
+    }
+
+    /** Whether those of the datasets that the other has are here too, with the same columns and levels. */
+    boolean describesAs(Snapshot other, Set<DatasetName> datasets) {
+        return datasets.stream()
+                .filter(other.tables::containsKey)
+                .allMatch(dataset -> tables.containsKey(dataset)
+                        && tables.get(dataset)
+                                .holding()
+                                .schema()
+                                .equals(other.tables.get(dataset).holding().schema()));
     }
 }
