@@ -17,14 +17,18 @@ record ColumnSum(RowExpr columns, boolean squared, RowExpr label) {
         if (!(fragment instanceof Fragment.Sums || fragment instanceof Fragment.Cross)) {
             return Optional.empty();
         }
-        List<RowExpr> operands = fragment.operands().stream().sorted(Comparator.comparingInt(RowExpr::cols)).toList();
+        List<RowExpr> operands = fragment.operands().stream()
+                .sorted(Comparator.comparingInt(RowExpr::cols))
+                .toList();
         RowExpr wide = operands.getLast();
         RowExpr label = operands.size() == 1 ? RowExpr.ONE : operands.getFirst();
         if (wide.cols() < OwnTables.FEWEST_COLUMNS - 1 || label.cols() > 1) {
             return Optional.empty();
         }
         List<RowExpr> factors = Factors.of(wide);
-        boolean squared = label.equals(RowExpr.ONE) && factors.size() == 2 && factors.getFirst().equals(factors.getLast());
+        boolean squared = label.equals(RowExpr.ONE)
+                && factors.size() == 2
+                && factors.getFirst().equals(factors.getLast());
         return Optional.of(new ColumnSum(squared ? factors.getFirst() : wide, squared, label));
     }
 

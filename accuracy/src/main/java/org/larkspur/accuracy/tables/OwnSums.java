@@ -1,8 +1,5 @@
 package org.larkspur.accuracy.tables;
 
-import java.util.function.UnaryOperator;
-import java.util.function.Supplier;
-import java.util.function.Function;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,8 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
@@ -81,10 +81,12 @@ public final class OwnSums {
     void asks(Question question, ToLongFunction<DatasetName> rowsOf) {
         Cohort cohort = question.fragment().cohort();
         if (sums.size() < MOST_SUMS && cohort.filters().stream().allMatch(isExact)) {
-            ColumnSum.of(question.fragment()).filter(form -> isExact.test(form.label())).ifPresent(form -> {
-                sums.computeIfAbsent(question.lineage(), _ -> new Sum(question, form));
-                counts.put(Cohort.allOf(cohort.base()), (double) rowsOf.applyAsLong(cohort.base()));
-            });
+            ColumnSum.of(question.fragment())
+                    .filter(form -> isExact.test(form.label()))
+                    .ifPresent(form -> {
+                        sums.computeIfAbsent(question.lineage(), _ -> new Sum(question, form));
+                        counts.put(Cohort.allOf(cohort.base()), (double) rowsOf.applyAsLong(cohort.base()));
+                    });
         }
     }
 
@@ -156,29 +158,46 @@ public final class OwnSums {
                     .flatMap(known -> ColumnMove.of(known, theirs, twin.errors, draw))
                     .flatMap(moves -> sum.form.isLabelled()
                             ? ofProducts(sum, moves, draw, () -> forTheSites.apply(perturbed))
-                            : Optional.of(standIn(sum, sum.question, draw, _ -> SumErrors.of(
-                                    sum.reply, sum.form.squared(), counts.get(sum.cohort()), sum.known.orElseThrow(), moves))));
+                            : Optional.of(standIn(
+                                    sum,
+                                    sum.question,
+                                    draw,
+                                    _ -> SumErrors.of(
+                                            sum.reply,
+                                            sum.form.squared(),
+                                            counts.get(sum.cohort()),
+                                            sum.known.orElseThrow(),
+                                            moves))));
             sum.hasStoodIn |= standIn.isPresent();
             return standIn;
         });
     }
 
     /** The first run that asks has the sites compute its own, which then serves the other draws. */
-    private static Optional<PerturbedTables.StandIn> ofProducts(Sum sum, List<ColumnMove> moves, Draw draw, Supplier<Question> real) {
+    private static Optional<PerturbedTables.StandIn> ofProducts(
+            Sum sum, List<ColumnMove> moves, Draw draw, Supplier<Question> real) {
         if (sum.gauge == null && !draw.isAmplified()) {
             sum.gauge = new Gauge(real.get(), draw, moves);
         }
         return Optional.ofNullable(sum.gauge)
                 .filter(gauge -> !gauge.draw.equals(draw))
-                .map(gauge -> standIn(sum, gauge.question, draw, measured -> SumErrors.ofProducts(
-                        sum.reply, moves, measured, gauge.moves)));
+                .map(gauge -> standIn(
+                        sum,
+                        gauge.question,
+                        draw,
+                        measured -> SumErrors.ofProducts(sum.reply, moves, measured, gauge.moves)));
     }
 
     /** If either question is refused, the run asks its own. */
-    private static PerturbedTables.StandIn standIn(Sum sum, Question asked, Draw draw, Function<Matrix, SumErrors> errors) {
+    private static PerturbedTables.StandIn standIn(
+            Sum sum, Question asked, Draw draw, Function<Matrix, SumErrors> errors) {
         return new PerturbedTables.StandIn(asked, (plain, disturbed) -> {
-            if (sum.reply != null && sum.known.isPresent() && plain instanceof Reply.Value told && disturbed instanceof Reply.Value moved) {
-                return Optional.of(new Reply.Value(errors.apply(told.cells()).addedTo(told.cells(), moved.cells(), draw), moved.balances()));
+            if (sum.reply != null
+                    && sum.known.isPresent()
+                    && plain instanceof Reply.Value told
+                    && disturbed instanceof Reply.Value moved) {
+                return Optional.of(new Reply.Value(
+                        errors.apply(told.cells()).addedTo(told.cells(), moved.cells(), draw), moved.balances()));
             }
             sum.known = Optional.empty();
             return Optional.empty();
@@ -218,7 +237,11 @@ public final class OwnSums {
     /** Empty unless every column's is known. */
     Optional<double[]> meansOf(Cohort cohort, Design design) {
         for (Sum sum : sums.values()) {
-            if (sum.reply != null && !sum.form.squared() && !sum.form.isLabelled() && sum.cohort().equals(cohort) && counts.containsKey(cohort)) {
+            if (sum.reply != null
+                    && !sum.form.squared()
+                    && !sum.form.isLabelled()
+                    && sum.cohort().equals(cohort)
+                    && counts.containsKey(cohort)) {
                 sizes.noteSums(cohort, sum.design, sum.reply, counts.get(cohort));
             }
         }

@@ -17,16 +17,19 @@ record SumErrors(Matrix own, double[] changes, double[] bounds) {
     }
 
     /** Of plain sums, or of sums of squares. */
-    static SumErrors of(Matrix own, boolean squared, double rows, List<ColumnMove.Known> columns, List<ColumnMove> moves) {
+    static SumErrors of(
+            Matrix own, boolean squared, double rows, List<ColumnMove.Known> columns, List<ColumnMove> moves) {
         SumErrors errors = new SumErrors(own);
         for (int col = 0; col < columns.size(); col++) {
             ColumnMove.Known known = columns.get(col);
             PreparedColumn column = known.column();
             ColumnMove move = moves.get(col);
             double size = known.rootMeanSquare();
-            double filled = move.fill() == 0 ? 0 : Math.min(size, Math.abs(column.scale() * (column.fill() - column.shift())));
+            double filled =
+                    move.fill() == 0 ? 0 : Math.min(size, Math.abs(column.scale() * (column.fill() - column.shift())));
             double grown = move.growth() * own.values()[col];
-            errors.changes[col] = squared ? 2 * (grown + rows * move.step() * known.mean()) : grown + rows * move.step();
+            errors.changes[col] =
+                    squared ? 2 * (grown + rows * move.step() * known.mean()) : grown + rows * move.step();
             errors.bounds[col] = rows * (squared ? 2 * (move.error() * size + move.fill() * filled) : move.inAnyRow());
         }
         return errors;
@@ -39,16 +42,23 @@ record SumErrors(Matrix own, double[] changes, double[] bounds) {
     static SumErrors ofProducts(Matrix own, List<ColumnMove> moves, Matrix measured, List<ColumnMove> itsMoves) {
         double[] sums = own.values();
         double[] apart = new double[sums.length];
-        Arrays.setAll(apart, col -> measured.values()[col] - sums[col] - itsMoves.get(col).growth() * sums[col]);
-        double label = median(IntStream.range(0, sums.length).mapToDouble(col -> apart[col] / itsMoves.get(col).step()));
+        Arrays.setAll(
+                apart,
+                col -> measured.values()[col] - sums[col] - itsMoves.get(col).growth() * sums[col]);
+        double label = median(IntStream.range(0, sums.length)
+                .mapToDouble(col -> apart[col] / itsMoves.get(col).step()));
         double[] carried = new double[sums.length];
-        Arrays.setAll(carried, col -> Math.abs(apart[col] - itsMoves.get(col).step() * label) / itsMoves.get(col).inAnyRow());
+        Arrays.setAll(
+                carried,
+                col -> Math.abs(apart[col] - itsMoves.get(col).step() * label)
+                        / itsMoves.get(col).inAnyRow());
         double least = median(Arrays.stream(carried));
         SumErrors errors = new SumErrors(own);
         for (int col = 0; col < sums.length; col++) {
             ColumnMove move = moves.get(col);
             errors.changes[col] = move.growth() * sums[col] + move.step() * label;
-            errors.bounds[col] = move.inAnyRow() * (Double.isFinite(carried[col]) ? Math.max(carried[col], least) : least);
+            errors.bounds[col] =
+                    move.inAnyRow() * (Double.isFinite(carried[col]) ? Math.max(carried[col], least) : least);
         }
         return errors;
     }
