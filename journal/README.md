@@ -1071,6 +1071,7 @@ One entry for each bug, under its id.
 - [7602](7602-a-step-that-is-asked-again.md) A step that is asked again
 - [7401](7401-one-rule-for-two-columns-bins.md) One rule for two columns' bins
 - [7402](7402-a-shape-is-judged-once.md) A sum's shape is judged once
+- [7201](7201-one-sum-for-all-runs.md) One sum for all of a job's runs
 - [7202](7202-why-a-solver-made-hundreds-of-passes.md) Why a solver made hundreds of passes, and why one repeated its trips
 - [7000](7000-rolling-books.md) A version serves once it has cover, and each view has its own
 - [7101](7101-a-link-follows-a-book-that-rolls.md) A link follows a book that rolls

@@ -19,6 +19,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 
 /** All the runs of a job use one X'X at each site, and a solver that needs the sites asks them once in each iteration. */
 class OneTableTest {
@@ -146,7 +147,10 @@ class OneTableTest {
     void oneRunsProductWithTheLabelServesTheOthers(String preparation) throws InterruptedException {
         assertRight(solver(withRareColumns(preparation), USUAL));
 
-        assertThat(received(Fragment.Cross.class).distinct()).hasSizeBetween(1, 2);
+        assertThat(received(Fragment.Cross.class)
+                        .filter(cross -> cross.operands().getLast().op() instanceof RowOp.Select)
+                        .distinct())
+                .hasSize(2);
     }
 
     /** The label's large mean multiplies the rounding of the columns' means. */
