@@ -82,7 +82,7 @@ class OldVersionsTest {
         try (Simulation world = new Simulation(root).started()) {
             world.lender1.store.keepOldVersions(2);
             Federation running = world.open("running", LOANS);
-            Submission repeat = repeatOf("running", running);
+            Submission repeat = repeatOf("first", world.open("first", LOANS));
             world.lender1.eraseAllBut(1);
 
             assertThat(world.lender1.store.versions()).hasSize(1);
