@@ -21,11 +21,12 @@ class ProgressLine:
         trips, expected = status.stats["round_trips"], self._expected()
         parts = [
             f"{status.state.lower()}, {time.monotonic() - self._began:.0f} s",
-            f"round trip {trips}" + (f" of about {expected}" if trips <= expected else ""),
+            f"round trip {trips}" + (f" of about {expected}" if trips < expected else ""),
             f"{status.stats['bytes_from_sites'] / 1e6:.1f} MB from the sites",
         ]
         if status.waiting_for:
             parts.append(f"waiting for {status.waiting_for}")
+        parts += [line.partition("\n")[0][:40] for line in status.printed[-1:]]
         self._show(" | ".join(parts))
 
     def clear(self) -> None:

@@ -99,7 +99,7 @@ class Job:
         After `timeout` seconds it raises TimeoutError, and the job carries on. `progress` is called once a second; True
         prints a line instead, which is the default in a terminal or a notebook.
         """
-        line = ProgressLine(lambda: self.plan.estimate["round_trips"])
+        line = ProgressLine(lambda: self.plan.estimate["round_trips"] if self.plan.trips_are_known else 0)
         if progress is None:
             progress = someone_is_watching()
         try:

@@ -13,10 +13,11 @@ class Plan:
     choices: list[dict[str, Any]]
     warnings: list[str]
     text: str
+    trips_are_known: bool = False
 
     @staticmethod
     def from_reply(reply: dict[str, Any]) -> "Plan":
-        return Plan(reply["estimate"], reply["operators"], reply["choices"], reply["warnings"], reply["text"])
+        return Plan(reply["estimate"], reply["operators"], reply["choices"], reply["warnings"], reply["text"], reply.get("trips_are_known", False))
 
     def __repr__(self) -> str:
         return self.text

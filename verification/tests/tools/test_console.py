@@ -152,6 +152,41 @@ def test_a_running_job_shows_progress_and_why_it_waits(page, client, named):
         named.command("heal", "west")
 
 
+def test_a_share_is_shown_only_where_the_plan_knows_the_count_and_lines_appear_at_once(page, client, named):
+    talking = DESCENT.replace("  w = w -", '  print("iteration " + i + ": " + sum(g) / 1e9)\n  w = w -')
+    open_ended = talking.replace("for (i in 1:$iterations) {", "i = 0\nwhile (sum(w) < 1e9) {\n  i = i + 1")
+    for script, is_known in (talking, True), (open_ended, False):
+        job = client.submit(script, {"iterations": 1500}, force={"loops": "step"})
+        assert job.plan.trips_are_known == is_known
+        page.visit(f"#/jobs/{job.id}")
+        page.find(".progress .note", "left" if is_known else "not known how much is left")
+        page.find(".printed pre", "? iteration")
+        assert bool(page.all(".progress .meter")) == is_known
+        job.cancel()
+
+
+def test_a_failed_job_keeps_the_lines_that_it_had_reached(page, client):
+    script = """
+        total = sum(read("loans")[, 5])
+        print("reached " + (total > 0))
+        if (total > 0) { stop("too much") } else { print("the other arm") }
+        print("beyond")"""
+    job = client.submit(script)
+    with pytest.raises(errors.ScriptError, match="too much"):
+        job.result()
+    assert job.status().printed == ("? reached TRUE",)
+    page.visit(f"#/jobs/{job.id}")
+    page.find(".printed pre", "? reached TRUE")
+
+
+def test_older_jobs_can_be_shown(page, client):
+    for number in range(41):
+        client.run(f"print({number})")
+    page.find(".lede", "Your latest 40")
+    page.find("button.older").click()
+    eventually(lambda: len(page.all("a.job")) > 40, 60, "the older jobs")
+
+
 def test_a_job_that_lacked_a_site_is_resumed(page, client, named):
     job = client.submit(DESCENT, {"iterations": 15_000}, wait_for_sites=1)
     eventually(lambda: job.status().stats["round_trips"] > 1, 60, "progress")

@@ -101,7 +101,8 @@ public final class ScriptedEngine implements Engine {
                 List.of(new Explanation.Choice(
                         "gram", 1, "X", List.of(new Explanation.Alternative("keep", true, ESTIMATE)))),
                 List.of(),
-                "plan of " + submission.script());
+                "plan of " + submission.script(),
+                true);
     }
 
     @Override

@@ -32,6 +32,11 @@ public interface Execution {
     /** In a run that carries ranges: what its instructions have been given so far. */
     Operands operands();
 
+    /** The last lines that it has printed, but for those on a branch that it has only guessed. */
+    default List<String> lastPrinted(int most) {
+        return List.of();
+    }
+
     /** Gives its memory back to the job. It is of no use after that. */
     default void release() {}
 

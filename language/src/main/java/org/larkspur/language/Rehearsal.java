@@ -28,6 +28,9 @@ public interface Rehearsal extends Execution {
     /** Whether it stopped short of the script's end, because what follows depends on the data. */
     boolean endedEarly();
 
+    /** Whether it has reached the script's end without a guess, so that the real run takes the same path. */
+    boolean isCertain();
+
     /** The place in a script that a central value comes from. It stays the same from one iteration to the next. */
     record Origin(int line, String name, long rows, long cols) {
         public static Origin ofAggregate(int line, long rows, long cols) {

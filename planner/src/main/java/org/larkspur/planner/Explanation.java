@@ -9,7 +9,12 @@ import org.larkspur.planner.cost.Estimate;
  * @param warnings one for each forced alternative that cannot apply
  */
 public record Explanation(
-        Estimate estimate, List<Operator> operators, List<Choice> choices, List<String> warnings, String text) {
+        Estimate estimate,
+        List<Operator> operators,
+        List<Choice> choices,
+        List<String> warnings,
+        String text,
+        boolean tripsAreKnown) {
     /**
      * @param place central, push-down, keep-remote or combine
      * @param inputs the ids of other operators

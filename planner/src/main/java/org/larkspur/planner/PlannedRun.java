@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.larkspur.algebra.ErrorCode;
@@ -48,6 +49,7 @@ public final class PlannedRun {
 
     private Progress.Finished finished;
     private long rounds;
+    private Consumer<Execution> watcher = _ -> {};
     private UnaryOperator<Demand> listener = demand -> demand;
 
     PlannedRun(Execution execution, Rounding rounding, Lowering lowering, Replanner replanner, Object rewrites) {
@@ -67,7 +69,11 @@ public final class PlannedRun {
     public List<Question> questions() {
         while (finished == null && asking.isEmpty() && !premises.isFull()) {
             if (open.isEmpty()) {
-                advance();
+                try {
+                    advance();
+                } finally {
+                    watcher.accept(execution);
+                }
             }
             while (!open.isEmpty() && (asking.isEmpty() || !plan().forcing().naive())) {
                 NodeExecutor.Step step = open.poll();
@@ -118,6 +124,12 @@ public final class PlannedRun {
     /** From now on each aggregate, as the script wrote it, is settled through what the listener makes of it. */
     public PlannedRun through(UnaryOperator<Demand> newListener) {
         listener = newListener;
+        return this;
+    }
+
+    /** From now on the watcher sees the script whenever it has stopped to wait, or has ended or failed. */
+    public PlannedRun watchedBy(Consumer<Execution> newWatcher) {
+        watcher = newWatcher;
         return this;
     }
 

@@ -125,7 +125,14 @@ public final class Planner {
                 .flatMap(some -> some)
                 .toList();
         String text = PlanText.of(plan, estimate, choices, operators, remarks, rehearsal.endedEarly());
-        return new Explanation(estimate, operators, choices, warnings, text);
+        return new Explanation(
+                estimate,
+                operators,
+                choices,
+                warnings,
+                text,
+                rehearsal.isCertain()
+                        && descent.filter(DescentChoice::runsAhead).isEmpty());
     }
 
     /**

@@ -3,6 +3,7 @@ package org.larkspur.cli.analyst;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import org.larkspur.cli.client.ApiClient;
 import org.larkspur.cli.client.RemoteJob;
@@ -23,6 +24,7 @@ public final class ProgressLine {
 
     public RemoteJob awaitEnd(ApiClient api, String id) throws IOException, InterruptedException {
         long start = System.nanoTime();
+        List<String> shown = List.of();
         while (true) {
             RemoteJob job = api.job(id, Duration.ofSeconds(terminal ? 1 : 10));
             String line = String.format(
@@ -34,7 +36,14 @@ public final class ProgressLine {
                     job.roundTrips(),
                     job.fromSites(),
                     job.waitingFor().map(reason -> " (" + reason + ")").orElse(""));
-            screen.print((terminal ? ERASE_LINE : "") + line + (terminal && !job.hasEnded() ? "" : "\n"));
+            screen.print(terminal ? ERASE_LINE : "");
+            // A completed job's lines are checked, and are shown with its outputs.
+            if (!job.state().equals("COMPLETED")) {
+                List<String> earlier = shown;
+                shown = job.printed();
+                shown.stream().filter(one -> !earlier.contains(one)).forEach(screen::println);
+            }
+            screen.print(line + (terminal && !job.hasEnded() ? "" : "\n"));
             screen.flush();
             if (job.hasEnded()) {
                 return job;

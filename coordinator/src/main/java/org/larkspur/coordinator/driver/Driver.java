@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,11 +22,13 @@ import org.larkspur.algebra.catalog.LeavingOut;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.library.Procedures;
 import org.larkspur.coordinator.federation.Absence;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.recovery.RecoveryLog;
+import org.larkspur.language.Execution;
 import org.larkspur.language.Progress;
 import org.larkspur.language.machine.Script;
 import org.larkspur.language.value.MemoryAccount;
@@ -101,13 +105,16 @@ public final class Driver implements Engine {
         Planner planner =
                 new Planner(script, submission.args(), federation.catalog().reportingTo(read::add), conditions);
         rehearsed.take(submission).ifPresent(planner::learnFrom);
+        // The library prints findings for its client, and only those of a job that completes.
+        Consumer<Execution> watcher =
+                Procedures.TEXTS.containsValue(submission.script()) ? _ -> {} : recovery.printed()::lookAt;
         try (CentralCores.Share share = cores.shareOf(MemoryAccount.current())) {
             ReplyLog log = new ReplyLog(
                     new FitReplies(recovery.replies(
                             share.whileAsking(new StackedProducts(new SiteReplies(federation, combine))))),
                     MOST_BYTES_LOGGED);
             return ScopedValue.where(MemoryAccount.OF_JOB, share)
-                    .call(() -> run(attempt, planner, forcing, options, log));
+                    .call(() -> run(attempt, planner, forcing, options, log, watcher));
         } catch (LarkspurException failure) {
             if (failure.getMessage().startsWith(Catalog.NO_SUCH_DATASET) && submission.repeats() == null) {
                 Set<DatasetName> published = sites.catalog().names();
@@ -126,7 +133,13 @@ public final class Driver implements Engine {
         }
     }
 
-    private JobResult run(AttemptId attempt, Planner planner, Forcing forcing, RunOptions options, ReplyLog log)
+    private JobResult run(
+            AttemptId attempt,
+            Planner planner,
+            Forcing forcing,
+            RunOptions options,
+            ReplyLog log,
+            Consumer<Execution> watcher)
             throws InterruptedException {
         Plan plan = planner.plan(forcing);
         if (planner.descentIn(plan).filter(DescentChoice::runsAhead).isPresent()) {
@@ -142,7 +155,7 @@ public final class Driver implements Engine {
                     LOG.info("{} steps its loop beside a perturbed run, since {}", attempt, reason);
             }
         }
-        return checked(planner, plan, log, options.tolerance());
+        return checked(planner, plan, log, options.tolerance(), watcher);
     }
 
     @Override
@@ -189,11 +202,15 @@ public final class Driver implements Engine {
     }
 
     /** Each new start gives up a shortcut for good, so there are few, and the log replays what they have in common. */
-    private JobResult checked(Planner planner, Plan plan, ReplyLog log, double tolerance) throws InterruptedException {
+    private JobResult checked(Planner planner, Plan plan, ReplyLog log, double tolerance, Consumer<Execution> watcher)
+            throws InterruptedException {
         Forcing forcing = plan.forcing();
         AccuracyVerdict verdict;
+        // The first run that the check starts is the script's own.
+        AtomicReference<Consumer<Execution>> next = new AtomicReference<>(watcher);
         try (AnswerFile answers = new AnswerFile()) {
-            verdict = new AccuracyCheck(rounding -> planner.start(plan, rounding), log, answers)
+            verdict = new AccuracyCheck(
+                            rounding -> planner.start(plan, rounding).watchedBy(next.getAndSet(_ -> {})), log, answers)
                     .run(tolerance, Load.perturbedRunsFor(plan.estimate().passes()));
         }
         return switch (verdict) {
@@ -201,10 +218,10 @@ public final class Driver implements Engine {
             // X'X squares the condition number. A script that is stable as written must not fail for a rewrite.
             case AccuracyVerdict.Unstable unstable
             when unstable.reordered() && forcing.leavesThePlanOpen() ->
-                checked(planner, planner.plan(forcing.asWritten()), log, tolerance);
+                checked(planner, planner.plan(forcing.asWritten()), log, tolerance, watcher);
             case AccuracyVerdict.Replan(Forcing safer) -> {
                 LOG.info("a premise failed; starting again with the rewrites of {}", safer.stages());
-                yield checked(planner, planner.plan(safer), log, tolerance);
+                yield checked(planner, planner.plan(safer), log, tolerance, watcher);
             }
             case AccuracyVerdict.Unstable unstable -> throw unstable.reason();
             case AccuracyVerdict.Unchecked unchecked -> throw unchecked.reason();

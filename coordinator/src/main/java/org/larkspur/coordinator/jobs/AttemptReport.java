@@ -59,7 +59,8 @@ public record AttemptReport(
     static AttemptReport of(RecoveryLog log) {
         Federation.Traffic traffic = log.traffic();
         Stats stats = new Stats(traffic.roundTrips(), traffic.bytesFromSites(), traffic.bytesToSites(), 0, 0, 0);
-        return new AttemptReport(log.versions(), stats, List.of(), List.of(), null, null, log.datasets(), log.asOf());
+        return new AttemptReport(
+                log.versions(), stats, List.of(), log.printed().lines(), null, null, log.datasets(), log.asOf());
     }
 
     AttemptReport completed(JobResult result) {
@@ -83,7 +84,7 @@ public record AttemptReport(
     }
 
     AttemptReport failed(JobError failure) {
-        return new AttemptReport(versions, stats, List.of(), List.of(), failure, null, datasets, asOf);
+        return new AttemptReport(versions, stats, List.of(), printed, failure, null, datasets, asOf);
     }
 
     AttemptReport timed(TimeSpent spent) {

@@ -163,9 +163,11 @@ public final class JobDocuments {
     static byte[] encodePlan(Explanation plan) {
         String note = "The plan was too long to keep.";
         return toJson(plan)
-                .or(() -> toJson(new Explanation(plan.estimate(), List.of(), List.of(), plan.warnings(), note)))
-                .orElseGet(
-                        () -> encode(new Explanation(plan.estimate(), List.of(), List.of(), List.of(), note), "plan"));
+                .or(() -> toJson(new Explanation(
+                        plan.estimate(), List.of(), List.of(), plan.warnings(), note, plan.tripsAreKnown())))
+                .orElseGet(() -> encode(
+                        new Explanation(plan.estimate(), List.of(), List.of(), List.of(), note, plan.tripsAreKnown()),
+                        "plan"));
     }
 
     static byte[] encode(Object document, String what) {

@@ -57,6 +57,7 @@ public final class RecoveryLog implements AutoCloseable {
         void awaitNextPiece() throws InterruptedException;
     }
 
+    private final PrintedSoFar printed = new PrintedSoFar();
     private final LostLeaders lostLeaders;
     private StoredReplies earlier;
     private final Optional<RecoveryPiece.State> inherited;
@@ -316,6 +317,10 @@ public final class RecoveryLog implements AutoCloseable {
     /** Empty until the attempt has pinned any. Takes no lock. */
     public SortedMap<String, String> versions() {
         return versions;
+    }
+
+    public PrintedSoFar printed() {
+        return printed;
     }
 
     /** The dates of those versions, where they have any. */

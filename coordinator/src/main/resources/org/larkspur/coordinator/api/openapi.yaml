@@ -635,6 +635,7 @@ components:
       additionalProperties: false
       properties:
         estimate: {$ref: "#/components/schemas/Estimate"}
+        trips_are_known: {type: boolean, description: False if the data decides the number of round trips.}
         operators:
           type: array
           items:

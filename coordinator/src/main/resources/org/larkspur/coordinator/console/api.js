@@ -19,6 +19,12 @@ const TIMEOUT_MILLIS = 30_000;
 const known = await (await fetch("/coordinators", { cache: "no-store" })).json();
 export const otherCoordinators = known.coordinators.filter((origin) => origin !== location.origin);
 let lastToAnswer = location.origin;
+let clockOffset = 0;
+
+/** A job's times are the coordinator's, and the browser's clock may be far off. */
+export function coordinatorTime() {
+  return Date.now() + clockOffset;
+}
 
 /** Asks the one that answered last, then the rest. Every call that the console makes may be repeated. */
 export async function call(path, method = "GET", content = undefined) {
@@ -26,6 +32,9 @@ export async function call(path, method = "GET", content = undefined) {
     const reply = await ask(origin, path, method, content);
     if (!reply) continue;
     lastToAnswer = origin;
+    // The header counts whole seconds, so a small difference is none.
+    const ahead = Date.parse(reply.headers.get("Date")) - Date.now();
+    if (Math.abs(ahead - clockOffset) > 2000) clockOffset = ahead;
     const body = await reply.json();
     if (!reply.ok) throw new Refusal(body.error.code, body.error.message);
     return body;

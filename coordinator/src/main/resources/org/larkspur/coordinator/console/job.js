@@ -5,7 +5,7 @@ import { badge, fill, html, panel, table, tile } from "./dom.js";
 import { bytes, count, duration, memory, moment, plural } from "./format.js";
 import { planGraph } from "./graph.js";
 import { hasEnded, progress, secondsRun, stateBadge, title } from "./progress.js";
-import { resultPanel } from "./result.js";
+import { lastLinesPanel, resultPanel } from "./result.js";
 
 const LINES_AROUND_AN_ERROR = 2;
 const WAITS = { "as before": "", "for an hour": 3600, "for a day": 86400 };
@@ -39,7 +39,7 @@ export function jobView(region, id) {
       fill(planned, planPanel(plan, job), plan.choices.length > 0 && choicesPanel(plan));
     }
     fill(summary, heading(job, cancel), !hasEnded(job) && progress(job, plan), costs(job, plan.estimate));
-    fill(outcome, job.error && errorPanel(job, resume), job.state === "COMPLETED" && resultPanel(job));
+    fill(outcome, job.error && errorPanel(job, resume), job.state === "COMPLETED" ? resultPanel(job) : lastLinesPanel(job));
     fill(record, html("div.pair", panel("Script", "", listing(job, 1, Infinity)), provenancePanel(job)));
     problem.hidden ||= hasEnded(job);
     return !hasEnded(job);

@@ -9,6 +9,7 @@ const LISTED = 40;
 
 export function jobsView(region) {
   let known = new Map();
+  let listed = LISTED;
 
   // A job that has ended never changes, and neither does a plan.
   async function describe({ id }) {
@@ -19,14 +20,19 @@ export function jobsView(region) {
   }
 
   return async () => {
-    const { jobs } = await call(`/jobs?limit=${LISTED}`);
-    known = new Map(await Promise.all(jobs.map(describe)));
+    const { jobs, next } = await call(`/jobs?limit=${listed}`);
+    // A job stays in the list until it has ended. No row moves under the pointer, where a click would open another job.
+    const isInUse = region.querySelector("tbody:hover") !== null;
+    const staying = [...known.values()].map(({ job }) => job).filter((job) => isInUse || !hasEnded(job));
+    const ids = new Set([...(isInUse ? [] : jobs), ...staying].map(({ id }) => id));
+    known = new Map(await Promise.all([...ids].map((id) => describe({ id }))));
     const headings = ["Job", "State", "Progress", ">From the sites", ">Time", ">Submitted"];
     fill(
       region,
       html("h1", "Jobs"),
-      html("p.lede", jobs.length === LISTED ? `Your latest ${LISTED}.` : "Only you can see your jobs."),
+      html("p.lede", next ? `Your latest ${listed}.` : "Only you can see your jobs."),
       html("section.panel.jobs", jobs.length ? table(headings, [...known.values()].map(row)) : noJobs()),
+      html("p", next && html("button.older", { click: () => (listed += LISTED) }, "Show older jobs")),
     );
     return true;
   };

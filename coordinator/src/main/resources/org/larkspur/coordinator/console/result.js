@@ -11,15 +11,19 @@ const VECTOR_CELLS = 28;
 
 export function resultPanel(job) {
   const outputs = job.outputs.map((name, number) => output(job, name, number < SHOWN_AT_ONCE));
-  const printed =
+  return panel("Result", outputs.length ? "" : "The script wrote no output.", html("div.outputs", outputs, printed(job)));
+}
+
+/** Of a job that is running or has failed. */
+export function lastLinesPanel(job) {
+  return job.printed.length > 0 && panel("Last lines", "Their digits have not been checked.", printed(job));
+}
+
+function printed(job) {
+  return (
     job.printed.length > 0 &&
-    html(
-      "details.printed",
-      { open: "" },
-      html("summary", html("strong", "Printed")),
-      html("pre", job.printed.join("\n")),
-    );
-  return panel("Result", outputs.length ? "" : "The script wrote no output.", html("div.outputs", outputs, printed));
+    html("details.printed", { open: "" }, html("summary", html("strong", "Printed")), html("pre", job.printed.join("\n")))
+  );
 }
 
 function output(job, name, shown) {

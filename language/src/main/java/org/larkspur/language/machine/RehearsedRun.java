@@ -41,6 +41,7 @@ final class RehearsedRun extends Run implements Rehearsal {
 
     private final BitSet armsChecked = new BitSet();
     private boolean endedEarly;
+    private boolean hasEnded;
 
     RehearsedRun(
             Program program,
@@ -69,9 +70,15 @@ final class RehearsedRun extends Run implements Rehearsal {
     public Progress advance() {
         Progress progress = advanceUnlessAstray();
         if (progress instanceof Progress.Finished) {
+            hasEnded = true;
             graph.meter().release();
         }
         return progress;
+    }
+
+    @Override
+    public boolean isCertain() {
+        return hasEnded && !endedEarly && !trace.hasGuessed();
     }
 
     static void supplyZeros(Demand demand) {

@@ -109,6 +109,12 @@ sealed class Run implements Execution permits RehearsedRun {
         return diagnosis.get().advance();
     }
 
+    @Override
+    public List<String> lastPrinted(int most) {
+        Effects effects = graph.effects();
+        return effects.lastPrinted(guesses.isEmpty() ? effects.mark() : guesses.getFirst().effects, most);
+    }
+
     private Progress proceed() {
         while (true) {
             // Answers first settle the nodes, and the nodes the guesses; only then is it known where to go on from.

@@ -34,8 +34,9 @@ public final class Effects {
     @SuppressWarnings("ArrayRecordComponent")
     private record Written(String name, Central value, int line, long charactersOfNames, long[] place) {}
 
+    /** @param nodesBefore how many checks the script had passed on trust when it printed this */
     @SuppressWarnings("ArrayRecordComponent")
-    private record Printed(Text text, int line, long turn, long[] place) {}
+    private record Printed(Text text, int line, long turn, long[] place, int nodesBefore) {}
 
     /** A moment in the run. */
     public record Mark(int nodes, int printed, int written, int read) {}
@@ -54,7 +55,24 @@ public final class Effects {
             throw Errors.limit("the script printed more than " + MAX_LINES + " lines", "Print less often.");
         }
         check(text.characters());
-        printed.add(new Printed(text, line, loops.turns(), caller.path()));
+        printed.add(new Printed(text, line, loops.turns(), caller.path(), nodes.size()));
+    }
+
+    /** The last lines before the mark that the script has certainly reached, since nothing before them has failed or is pending. */
+    public List<String> lastPrinted(Mark mark, int most) {
+        int passed = settled;
+        while (passed < nodes.size() && nodes.get(passed).isKnown()) {
+            passed++;
+        }
+        int end = mark.printed;
+        while (end > 0 && printed.get(end - 1).nodesBefore > passed) {
+            end--;
+        }
+        return printed.subList(Math.max(0, end - most), end).stream()
+                .map(one -> one.text.characters())
+                .filter(Lazy::isKnown)
+                .map(Lazy::get)
+                .toList();
     }
 
     public void write(String name, Central value, int line) {
