@@ -56,6 +56,8 @@ def test_a_repeat_outlives_two_publications_and_a_restart(tmp_path):
         _replace(file, json.dumps(policy | {"scripts": ["library"]}))
         with pytest.raises(errors.PolicyDenied):
             job.repeat().result()
+        # While the denied job still pins its version, that is not counted as kept, and the next wait would end too soon.
+        eventually(lambda: cluster.metric("north", "larkspur_site_kept_versions") == 2, 60, "the pin to end")
         _replace(file, json.dumps(policy | {"kept_versions": 1}))
         eventually(lambda: cluster.metric("north", "larkspur_site_kept_versions") == 1, 60, "the new policy")
         eventually(lambda: cluster.metric("north", "larkspur_site_versions") == 1, 60, "the version to go")
