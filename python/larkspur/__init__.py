@@ -25,7 +25,7 @@ from .plan import Plan
 from .review import Comparison, compare
 from .scorecard import Scorecard
 from .search import GridSearchCV, SequentialFeatureSelector
-from .stability import Stability
+from .stability import NEWEST, Stability
 from .status import Status
 from .validation import RegressionValidation, Validation
 
@@ -33,6 +33,7 @@ __version__ = "0.4.0"
 
 __all__ = [
     "GLM",
+    "NEWEST",
     "PCA",
     "Client",
     "Column",

@@ -208,7 +208,7 @@ class LinearModel(Estimator):
         X: str,
         *,
         expected: str | None = None,
-        actual: str | None = None,
+        actual: str | stability.Period | None = None,
         actual_dataset: str | None = None,
         bins: Bins = 10,
     ) -> stability.Stability:

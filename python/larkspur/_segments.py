@@ -31,17 +31,12 @@ def segments_of(snapshot: Snapshot, dataset: str, by: str, where: str | None = N
     def within(condition: str) -> str:
         return f"({where}) and {condition}" if where else condition
 
-    def is_empty(condition: str) -> bool:
-        return rows_of(Call(snapshot, dataset, within(condition))) == 0
-
     if variable.kind == "text":
         tests = {level: f"{name} == {json.dumps(level, ensure_ascii=False)}" for level in variable.levels.values()}
     elif variable.kind == "boolean":
         tests = {"False": f"not {name}", "True": name}
     else:
-        cuts = _cuts_of(snapshot, dataset, variable)
-        # A series of dates runs years ahead of the rows.
-        cuts = cuts[: max(1, bisect.bisect_left(cuts, True, key=lambda cut: is_empty(f"{name} >= {cut}")))]
+        cuts = _cuts_up_to_the_last_row(snapshot, dataset, variable, within)
         tests = {f"before {cuts[0]}".replace('"', ""): f"{name} < {cuts[0]}"}
         tests |= {low.strip('"'): f"{name} >= {low} and {name} < {high}" for low, high in pairwise(cuts)}
         tests[cuts[-1].strip('"')] = f"{name} >= {cuts[-1]}"
@@ -51,6 +46,30 @@ def segments_of(snapshot: Snapshot, dataset: str, by: str, where: str | None = N
     if segments := [Segment(label, call.selection.where, rows) for label, call, rows in held if rows]:
         return segments
     raise ValueError(f"no row of '{dataset}' has {where}")
+
+
+def newest_period(snapshot: Snapshot, dataset: str) -> str:
+    """The filter for the last declared period that has rows, of the dataset's one declared date."""
+    selection = snapshot.select(dataset, None)
+    declared = {column for held in selection.holdings for column, cuts in held.segments.items() if cuts}
+    dates = sorted(column for column in declared if selection.dataset.schema[column].kind == "date")
+    if len(dates) != 1:
+        raise ValueError(
+            f"NEWEST needs just one date of '{dataset}' that the sites list under \"segments\", and they list {dates or 'none'}. "
+            "Give the cohort as a filter"
+        )
+    variable = selection.variable(dates[0])
+    return f"{variable.expression} >= {_cuts_up_to_the_last_row(snapshot, dataset, variable, str)[-1]}"
+
+
+def _cuts_up_to_the_last_row(snapshot: Snapshot, dataset: str, variable: Variable, within: Callable[[str], str]) -> list[str]:
+    """A series of dates runs years ahead of the rows."""
+
+    def is_beyond(cut: str) -> bool:
+        return rows_of(Call(snapshot, dataset, within(f"{variable.expression} >= {cut}"))) == 0
+
+    cuts = _cuts_of(snapshot, dataset, variable)
+    return cuts[: max(1, bisect.bisect_left(cuts, True, key=is_beyond))]
 
 
 def _cuts_of(snapshot: Snapshot, dataset: str, variable: Variable) -> list[str]:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from enum import Enum
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -12,6 +13,7 @@ from ._bins import Bin, Bins, Cell, bin_arguments, edges_of, inner_edges, listed
 from ._expressions import Term
 from ._labels import Matrix
 from ._library import Call, unpacked
+from ._segments import newest_period
 from ._selection import Selection, Variable
 from ._snapshot import Snapshot, restarting
 from .job import Result
@@ -28,6 +30,14 @@ NARROW = 0.2
 """A wanted edge moves to an end of the certified bin that it cuts, if that holds at most this share of each cohort."""
 
 
+class Period(Enum):
+    NEWEST = "newest"
+
+
+NEWEST = Period.NEWEST
+"""As `actual`: the rows of the last period that the sites declare, and that has any. The result's `actual` says which that is."""
+
+
 @dataclass(frozen=True, repr=False)
 class Stability:
     """`table` has a row for each bin. It and `psi` are exact for those bins, and finer bins could only raise `psi`.
@@ -38,6 +48,8 @@ class Stability:
     table: Any
     psi: float
     resolution: float
+    actual: str | None = None
+    """The second cohort's filter."""
 
     def __repr__(self) -> str:
         return f"{self.table!r}\npopulation stability index {self.psi:.4f}"
@@ -50,7 +62,7 @@ def psi(
     column: str,
     *,
     expected: str | None = None,
-    actual: str | None = None,
+    actual: str | Period | None = None,
     actual_dataset: str | None = None,
     bins: Bins = 10,
 ) -> Stability:
@@ -63,9 +75,11 @@ def psi(
 
 
 def cohorts(
-    snapshot: Snapshot, dataset: str, expected: str | None, actual: str | None, actual_dataset: str | None, bins: Bins
+    snapshot: Snapshot, dataset: str, expected: str | None, actual: str | Period | None, actual_dataset: str | None, bins: Bins
 ) -> tuple[Call, Selection | None, dict[str, Any]]:
     """The call, the second cohort if it is of another dataset, and the arguments of psi.dml that give both."""
+    if isinstance(actual, Period):
+        actual = newest_period(snapshot, actual_dataset or dataset)
     is_same = actual_dataset in (None, dataset)
     if expected == actual and is_same:
         raise ValueError("give two cohorts to compare, as in expected='year < 2020', actual='year >= 2020'")
@@ -101,7 +115,7 @@ def compare(result: Result, variable: Variable, bins: Bins) -> Stability:
         "actual": actual,
         "psi": terms,
     }
-    return Stability(bin_table(variable, parts, frame), index, float(expected.max()))
+    return Stability(bin_table(variable, parts, frame), index, float(expected.max()), result.args.get("actual"))
 
 
 def _at_edges(cells: Sequence[Cell], edges: Sequence[float]) -> list[Bin]:

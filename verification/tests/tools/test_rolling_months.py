@@ -145,6 +145,12 @@ def test_a_dry_run_changes_nothing(cluster, client, tmp_path):
     assert client.datasets() == before
 
 
+def test_the_newest_loans_are_those_of_the_last_declared_period(scorecard):
+    found = scorecard.psi("loans", expected=EARLY, actual=larkspur.NEWEST)
+    assert "2023-01-01" in found.actual
+    assert_is_the_index(found, lambda rows: pd.Series(scorecard.predict_proba(rows)[:, 1]))
+
+
 def test_a_saved_model_keeps_its_dates(scorecard, tmp_path):
     scorecard.save(tmp_path / "model.json")
     assert larkspur.load(tmp_path / "model.json").as_of_ == scorecard.as_of_
