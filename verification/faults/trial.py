@@ -14,7 +14,7 @@ from ..harness.cluster import Cluster, eventually, running_cluster
 from ..harness.command import CommandFailed, larkspur
 from .analysts import Analysts
 from .book import Book
-from .checks import boundary, explanations, ledger, loops, memory, outages, perimeter, removals, results
+from .checks import boundary, explanations, ledger, loops, memory, outages, perimeter, removals, results, waits
 from .checks.findings import Findings
 from .clocks import separate_clocks
 from .operations import Operator
@@ -59,7 +59,7 @@ class Trial:
         record.save(self.folder / "record.jsonl")
         self._audit(record, anchors)
         findings.figures.append(_faults_in_words(record, time.monotonic() - started))
-        for promise in (ledger, explanations, results, removals, loops, outages, boundary, perimeter, memory):
+        for promise in (ledger, explanations, results, removals, loops, outages, waits, boundary, perimeter, memory):
             promise.check(record, findings)
         if not findings.violations:
             for bulk in ("cluster", "backups"):
@@ -107,8 +107,8 @@ class Trial:
 
         def audit(site: str):
             archive = ("--archive", record.archives[site]) if site in record.archives else ()
-            # No coordinator hears from a dealer.
-            anchor = () if site in record.dealers else ("--anchor", file)
+            # A dealer has an anchor once it has dealt.
+            anchor = () if site in record.dealers and site not in anchors else ("--anchor", file)
             return larkspur("audit", record.logs[site], *archive, *anchor, check=False)
 
         with ThreadPoolExecutor(4) as auditors:

@@ -46,8 +46,13 @@ def browser(tmp_path_factory, named):
 
 @pytest.fixture
 def directions(named):
-    """Asked anew, since the leader may have changed."""
-    return re.findall(r"^(?:address|token) +(\S+)", command("console", "--dir", named.folder).stdout, re.MULTILINE)
+    """At the leader, so that a test which kills it takes away the page's own coordinator."""
+    said = command("console", "--dir", named.folder).stdout
+    address, token = re.findall(r"^(?:address|token) +(\S+)", said, re.MULTILINE)
+    apis = named.description["api"]
+    assert address.rstrip("/") in apis
+    leader = eventually(named.leader, 120, "a leader")
+    return apis[int(leader.removeprefix("coordinator-")) - 1] + "/", token
 
 
 @pytest.fixture
@@ -141,6 +146,24 @@ def test_a_running_job_shows_progress_and_why_it_waits(page, client, named):
         page.visit("#/sites")
         page.find(".tile", "2 of 3\nmissing west")
         page.visit(f"#/jobs/{job.id}")
+        page.find(".title button", "Cancel").click()
+        page.find(".title .badge", "cancelled")
+    finally:
+        named.command("heal", "west")
+
+
+def test_a_job_that_lacked_a_site_is_resumed(page, client, named):
+    job = client.submit(DESCENT, {"iterations": 15_000}, wait_for_sites=1)
+    eventually(lambda: job.status().stats["round_trips"] > 1, 60, "progress")
+    page.visit(f"#/jobs/{job.id}")
+    named.command("cut", "west")
+    try:
+        Select(page.find(".resume select")).select_by_visible_text("for an hour")
+        page.find(".resume button", "Resume").click()
+        page.find(".held", "Waiting for west")
+        page.find("dd", job.id)
+        with named.analyst() as api:
+            assert api.job(job.resume().id)["wait_for_sites"] == 3600
         page.find(".title button", "Cancel").click()
         page.find(".title .badge", "cancelled")
     finally:

@@ -15,6 +15,7 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
 import org.larkspur.language.Fork;
@@ -148,6 +149,10 @@ public final class PlannedRun {
     }
 
     /** The plan that it follows at present. It changes when the data decides a size. */
+    public long rowsOf(DatasetName dataset) {
+        return lowering.groups().of(dataset).rows();
+    }
+
     public Plan plan() {
         return replanner.plan();
     }

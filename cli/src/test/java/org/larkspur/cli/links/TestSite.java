@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DataVersion;
@@ -53,6 +54,9 @@ final class TestSite implements AutoCloseable {
 
     /** No pass ends before this does. */
     volatile CompletableFuture<Void> scansUntil = CompletableFuture.completedFuture(null);
+
+    /** How many consumers have been given the rows, in all its lives. */
+    final AtomicInteger passes = new AtomicInteger();
 
     /** From its next start. Otherwise a real read might seem to last while the test runs the clock. */
     boolean timesItsDisk;
@@ -188,6 +192,7 @@ final class TestSite implements AutoCloseable {
 
         @Override
         public CompletableFuture<PassResult> submit(Request request, Cohort cohort, ScanConsumer consumer) {
+            passes.incrementAndGet();
             CompletableFuture<Void> held = scansUntil;
             CompletableFuture<PassResult> pass = own.submit(request, cohort, consumer);
             return held.isDone() ? pass : pass.thenCombine(held, (result, _) -> result);

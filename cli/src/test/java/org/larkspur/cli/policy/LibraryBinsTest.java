@@ -130,15 +130,16 @@ class LibraryBinsTest {
     }
 
     @Test
-    void aBatchWithAFewDefaultsStopsOnlyTheModelsThatHaveItsRows() throws IOException {
+    void aBatchWithAFewDefaultsWaitsAndStopsNoModel() throws IOException {
         Lender north = open("north", 3000);
         months = _ -> 24;
         isBad = row -> row % 100 == 0;
         north.publishUnlessHeldBack(withLoans(north.book(), 1000));
         Map<String, Object> args = new HashMap<>(Map.of("data", "loans", "columns", "debt", "label", "bad"));
 
-        assertThatThrownBy(() -> Consortium.run("woe", args, lenders))
-                .hasMessageContaining(Refusal.FEW_NEW_ROWS.reason());
+        assertThat(north.holding().rows()).isEqualTo(3000);
+        assertThat(output(Consortium.run("woe", args, lenders), "bins").rows() / 2)
+                .isGreaterThan(2);
         args.put("where", "months >= 36");
         assertThat(output(Consortium.run("woe", args, lenders), "bins").rows() / 2)
                 .isGreaterThan(2);
