@@ -52,6 +52,7 @@ def among_able(client: "Client", call: Callable[[], T]) -> T:
     with suppress(ValueError):
         while unable := _unable(last):
             last = _tried(client, {**last.left_out, **unable}, call)
+        last = _without_suspects(client, last, call)
     if last.error and not first.error:
         last = first
     for message in last.warnings:
@@ -63,6 +64,21 @@ def among_able(client: "Client", call: Callable[[], T]) -> T:
     for reason in dict.fromkeys(last.left_out.values()):
         _arguments.warn(f"left out {', '.join(name for name, own in sorted(last.left_out.items()) if own == reason)}: {reason}")
     return _naming(last.result, sorted(last.left_out))
+
+
+def _without_suspects(client: "Client", failed: Try[T], call: Callable[[], T]) -> Try[T]:
+    """Leaves them out one after another until the call is answered, and then takes back each that it can be answered with."""
+    is_unexplained = isinstance(failed.error, errors.TooFewRows) and not failed.error.refusal
+    suspects = failed.question.suspects() if failed.question and is_unexplained else []
+    for count in range(1, len(suspects) + 1):
+        reasons = dict.fromkeys(suspects[:count], "too few of its rows have changed with its last publication")
+        best = _tried(client, {**failed.left_out, **reasons}, call)
+        if not best.error:
+            for lender in reversed(suspects[: count - 1]):
+                again = _tried(client, {name: why for name, why in best.left_out.items() if name != lender}, call)
+                best = best if again.error else again
+            return best
+    return failed
 
 
 def _tried(client: "Client", reasons: Reasons, call: Callable[[], T]) -> Try[T]:

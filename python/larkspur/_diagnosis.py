@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import accumulate
 from typing import TYPE_CHECKING, Any
 
 from . import errors
@@ -13,6 +14,9 @@ if TYPE_CHECKING:
 
 ROWS_FOR_ANY_BINS = 4096
 """With so many in a cohort a lender can fill eighty bins, so its size is not why one is too wide."""
+
+SUSPECT_SHARE = 1 / 3
+"""Lenders with at most this share of the rows together are left out on trial."""
 
 
 @dataclass
@@ -36,6 +40,15 @@ class Question:
         if self.uneven:
             return self._asked("a few of its rows make up nearly all the variation in a column", "variances")
         return self._asked("it has too few rows in the cohort, or in one class of the label", "rows")
+
+    def suspects(self) -> list[str]:
+        """In a book that rolls, bins rest on the rows that have changed, which no question counts. The smallest lenders have fewest."""
+        holdings = sorted(self.call.selection.holdings, key=lambda held: held.rows)
+        if self.procedure not in ("psi", "validate") or not any(held.as_of for held in holdings):
+            return []
+        totals = list(accumulate(held.rows for held in holdings))
+        small = [held.site for held, rows in zip(holdings, totals, strict=True) if rows <= SUSPECT_SHARE * totals[-1]]
+        return [site for at, site in enumerate(small) if self.allows_without(small[: at + 1])]
 
     def allows_without(self, sites: Collection[str]) -> bool:
         holdings = self.call.selection.dataset.federation_map
