@@ -53,3 +53,14 @@ A refresh with a few newcomers in some lender's range is still refused, unless e
 ## Kills
 
 `test_killed_links.py` kills the lender and the partner with SIGKILL at each of six steps of a private link, behind links of 100 ms. All twelve links completed, and equalled a left join. It found no fault.
+
+## The benchmark
+
+One run of `verification.benchmarks.linking --rows 210000 --lenders 3`, on four hyperthreads of a machine that was otherwise fully loaded. Both links equalled a left join.
+
+| | Seconds | CPU seconds | Anonymous memory, partner and lender |
+|---|---|---|---|
+| First private link, 210,000 borrowers and as many people | 94.8 | 262 | 551 and 643 MiB |
+| A month's 5,833, with their publication | 8.8 | 14 | 555 and 637 MiB |
+
+That is 1.25 ms a borrower, twice what the curve's rates on a quiet machine give. At that rate 2.1 million take 164 s on 16 cores, against a target of 60. Neither that size nor ten times the rows was run.

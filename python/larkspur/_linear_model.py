@@ -4,7 +4,7 @@ import copy
 import math
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -214,11 +214,13 @@ class LinearModel(Estimator):
     ) -> stability.Stability:
         """The stability of the predictions between two cohorts, as `Client.psi` gives a column's."""
         self._require_fit()
-        call, actual_rows, args = stability.cohorts(self._snapshot(), X, expected, actual, actual_dataset, bins)
+        snapshot = self._snapshot()
+        actual = stability.filter_of(actual, snapshot, actual_dataset or X)
+        call, actual_rows, args = stability.cohorts(snapshot, X, expected, actual, actual_dataset, bins)
         if actual_rows is not None:
             for name, encoders in (("actual_columns", self._encoders), ("actual_offset", self._offsets)):
                 args[name] = ", ".join(actual_rows.counterpart(e.variable.term, call.selection) for e in encoders) or None
-        return stability.compare(self._run_on_scores(call, "psi", args), stability.PREDICTION, bins)
+        return replace(stability.compare(self._run_on_scores(call, "psi", args), stability.PREDICTION, bins), actual=actual)
 
     @restarting
     def evaluate(

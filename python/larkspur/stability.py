@@ -67,19 +67,23 @@ def psi(
     bins: Bins = 10,
 ) -> Stability:
     """Compares a column between two cohorts, each given as a filter. The second may be of another dataset."""
-    call, actual_rows, args = cohorts(Snapshot(client), dataset, expected, actual, actual_dataset, bins)
+    snapshot = Snapshot(client)
+    actual = filter_of(actual, snapshot, actual_dataset or dataset)
+    call, actual_rows, args = cohorts(snapshot, dataset, expected, actual, actual_dataset, bins)
     variable = call.selection.variable(column)
     if actual_rows is not None:
         args["actual_columns"] = actual_rows.counterpart(variable.term, call.selection)
-    return compare(call.run("psi", {"columns": call.columns([variable]), **args}), variable, bins)
+    return replace(compare(call.run("psi", {"columns": call.columns([variable]), **args}), variable, bins), actual=actual)
+
+
+def filter_of(cohort: str | Period | None, snapshot: Snapshot, dataset: str) -> str | None:
+    return newest_period(snapshot, dataset) if isinstance(cohort, Period) else cohort
 
 
 def cohorts(
-    snapshot: Snapshot, dataset: str, expected: str | None, actual: str | Period | None, actual_dataset: str | None, bins: Bins
+    snapshot: Snapshot, dataset: str, expected: str | None, actual: str | None, actual_dataset: str | None, bins: Bins
 ) -> tuple[Call, Selection | None, dict[str, Any]]:
     """The call, the second cohort if it is of another dataset, and the arguments of psi.dml that give both."""
-    if isinstance(actual, Period):
-        actual = newest_period(snapshot, actual_dataset or dataset)
     is_same = actual_dataset in (None, dataset)
     if expected == actual and is_same:
         raise ValueError("give two cohorts to compare, as in expected='year < 2020', actual='year >= 2020'")
@@ -115,7 +119,7 @@ def compare(result: Result, variable: Variable, bins: Bins) -> Stability:
         "actual": actual,
         "psi": terms,
     }
-    return Stability(bin_table(variable, parts, frame), index, float(expected.max()), result.args.get("actual"))
+    return Stability(bin_table(variable, parts, frame), index, float(expected.max()))
 
 
 def _at_edges(cells: Sequence[Cell], edges: Sequence[float]) -> list[Bin]:
