@@ -623,6 +623,7 @@ components:
         sites: {type: array, items: {type: string}}
         without: {type: array, items: {type: string}}
         tolerance: {type: number}
+        as_of: {type: object, description: The date of the data that it read from each site.}
         wait_for_sites: {type: integer}
         resumable: {type: boolean, description: "It has failed for want of a site, and can be resumed."}
         resumes: {type: string, description: The id of the failed job that it carries on.}
@@ -634,6 +635,7 @@ components:
       additionalProperties: false
       properties:
         estimate: {$ref: "#/components/schemas/Estimate"}
+        trips_are_known: {type: boolean, description: False if the data decides the number of round trips.}
         operators:
           type: array
           items:

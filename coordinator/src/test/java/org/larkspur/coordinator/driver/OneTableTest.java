@@ -19,6 +19,7 @@ import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.algebra.rows.RowOp;
 
 /** All the runs of a job use one X'X at each site, and a solver that needs the sites asks them once in each iteration. */
 class OneTableTest {
@@ -139,6 +140,25 @@ class OneTableTest {
                         .filter(sums -> sums.resultCols() == COLUMNS)
                         .distinct())
                 .hasSizeLessThanOrEqualTo(SUMS_OF_A_SCRIPT);
+    }
+
+    @ParameterizedTest
+    @MethodSource("preparations")
+    void oneRunsProductWithTheLabelServesTheOthers(String preparation) throws InterruptedException {
+        assertRight(solver(withRareColumns(preparation), USUAL));
+
+        assertThat(received(Fragment.Cross.class)
+                        .filter(cross -> cross.operands().getLast().op() instanceof RowOp.Select)
+                        .distinct())
+                .hasSize(2);
+    }
+
+    /** The label's large mean multiplies the rounding of the columns' means. */
+    @Test
+    void theOthersStillMeetTheLabelsSize() {
+        String script = "X = log(1 + known); X = (X - colMeans(X)) / colSds(X); B = t(X) %*% (y + 1e7)";
+
+        assertThatThrownBy(() -> scripts.run(script, FROM_THE_ROWS)).hasMessageContaining("rounding alone");
     }
 
     /** Each is magnified until only the errors of the cells, and not those of adding them, can reach the tolerance. */
