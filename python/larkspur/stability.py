@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from enum import Enum
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -12,6 +13,7 @@ from ._bins import Bin, Bins, Cell, bin_arguments, edges_of, inner_edges, listed
 from ._expressions import Term
 from ._labels import Matrix
 from ._library import Call, unpacked
+from ._segments import newest_period
 from ._selection import Selection, Variable
 from ._snapshot import Snapshot, restarting
 from .job import Result
@@ -28,6 +30,14 @@ NARROW = 0.2
 """A wanted edge moves to an end of the certified bin that it cuts, if that holds at most this share of each cohort."""
 
 
+class Period(Enum):
+    NEWEST = "newest"
+
+
+NEWEST = Period.NEWEST
+"""As `actual`: the rows of the last period that the sites declare, and that has any. The result's `actual` says which that is."""
+
+
 @dataclass(frozen=True, repr=False)
 class Stability:
     """`table` has a row for each bin. It and `psi` are exact for those bins, and finer bins could only raise `psi`.
@@ -38,6 +48,8 @@ class Stability:
     table: Any
     psi: float
     resolution: float
+    actual: str | None = None
+    """The second cohort's filter."""
 
     def __repr__(self) -> str:
         return f"{self.table!r}\npopulation stability index {self.psi:.4f}"
@@ -50,16 +62,22 @@ def psi(
     column: str,
     *,
     expected: str | None = None,
-    actual: str | None = None,
+    actual: str | Period | None = None,
     actual_dataset: str | None = None,
     bins: Bins = 10,
 ) -> Stability:
     """Compares a column between two cohorts, each given as a filter. The second may be of another dataset."""
-    call, actual_rows, args = cohorts(Snapshot(client), dataset, expected, actual, actual_dataset, bins)
+    snapshot = Snapshot(client)
+    actual = filter_of(actual, snapshot, actual_dataset or dataset)
+    call, actual_rows, args = cohorts(snapshot, dataset, expected, actual, actual_dataset, bins)
     variable = call.selection.variable(column)
     if actual_rows is not None:
         args["actual_columns"] = actual_rows.counterpart(variable.term, call.selection)
-    return compare(call.run("psi", {"columns": call.columns([variable]), **args}), variable, bins)
+    return replace(compare(call.run("psi", {"columns": call.columns([variable]), **args}), variable, bins), actual=actual)
+
+
+def filter_of(cohort: str | Period | None, snapshot: Snapshot, dataset: str) -> str | None:
+    return newest_period(snapshot, dataset) if isinstance(cohort, Period) else cohort
 
 
 def cohorts(
