@@ -124,7 +124,7 @@ class Analysts:
             api.request("DELETE", f"/v1/jobs/{order.job_id}")
 
     def finish(self, patience: float) -> None:
-        """Waits for every job, then asks about each once more, and lists each analyst's jobs. No job is left resumable."""
+        """Waits for every job, then asks about each once more, and lists each analyst's jobs."""
         self._closing.set()
         deadline = time.monotonic() + patience
         for threads in (self._background, self._followers):
@@ -132,9 +132,14 @@ class Analysts:
                 thread.join(max(0, deadline - time.monotonic()))
         self.abandon()
         with ThreadPoolExecutor(8) as clients:
-            list(clients.map(self.cancel, self.failed_for_a_site()))
             list(clients.map(self._list, {order.analyst for order in self._record.orders}))
             list(clients.map(self._revisit, [order for order in self._record.orders if order.job_id]))
+
+    def forgo_resuming(self) -> None:
+        """Cancels the jobs that failed for want of a site. That frees their replies and versions, and must not change their ends."""
+        with ThreadPoolExecutor(8) as clients:
+            list(clients.map(self.cancel, self.failed_for_a_site()))
+            list(clients.map(self._revisit, self.failed_for_a_site()))
 
     def abandon(self) -> None:
         self._closing.set()

@@ -179,6 +179,7 @@ class Record:
     failed_audits: dict[str, str] = field(default_factory=dict)
     highest: dict[tuple[str, str], float] = field(default_factory=dict)  # by site and gauge
     last: dict[tuple[str, str], float] = field(default_factory=dict)
+    left_unasked: dict[tuple[str, str], float] = field(default_factory=dict)  # the same, before any failed job is cancelled
     deaths: set[str] = field(default_factory=set)  # of nodes that nobody killed
     out_of_memory: set[str] = field(default_factory=set)  # nodes whose output says so
     skews: tuple[Skew, ...] = ()

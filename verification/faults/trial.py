@@ -22,7 +22,7 @@ from .record import Record
 from .saboteur import Saboteur
 from .scenarios import MIB, Scenario
 from .stage import Inconclusive, Stage
-from .watch import INTERMEDIATES, SPILLED, VERSIONS, Watch
+from .watch import Watch
 
 # A site that was never told of a job's end must let go of it by the time that the job could have been given up.
 SETTLING_SECONDS = outages.DEADLINE_SECONDS + outages.GRACE_SECONDS
@@ -91,6 +91,9 @@ class Trial:
             try:
                 broken = "recovers" in findings.violations
                 analysts.finish(SECONDS_AFTER_A_BREAKDOWN if broken else self.book.size.patience)
+                await_idle(watch, cluster, memory.IDLE_UNASKED)
+                record.left_unasked = dict(record.last)
+                analysts.forgo_resuming()
                 await_idle(watch, cluster)
                 with suppress(TimeoutError):
                     eventually(lambda: not any(watch.stored_replies().values()), SETTLING_SECONDS, "replies to go")
@@ -118,16 +121,16 @@ class Trial:
         }
 
 
-def await_idle(watch: Watch, cluster: Cluster) -> None:
+def await_idle(watch: Watch, cluster: Cluster, idle: dict[str, int] = memory.IDLE) -> None:
     """Reads the gauges once the sites have let go of everything, or have had their time."""
     with suppress(TimeoutError):
-        eventually(lambda: _idle(watch, cluster), SETTLING_SECONDS, "the sites to let go")
+        eventually(lambda: _idle(watch, cluster, idle), SETTLING_SECONDS, "the sites to let go")
     watch.read_gauges()
 
 
-def _idle(watch: Watch, cluster: Cluster) -> bool:
+def _idle(watch: Watch, cluster: Cluster, idle: dict[str, int]) -> bool:
     readings = map(watch.gauges, cluster.sites)
-    return all([gauges.get(name) for name in (INTERMEDIATES, SPILLED, VERSIONS)] == [0, 0, 1] for gauges in readings)
+    return all(idle.items() <= gauges.items() for gauges in readings)
 
 
 def _all_output(file: Path) -> bytes:

@@ -62,6 +62,7 @@ def record_load(options: argparse.Namespace, book: Book) -> int:
         time.sleep(ANCHOR_GAP_SECONDS)
     stage.await_fresh_results()
     analysts.finish(book.size.patience)
+    analysts.forgo_resuming()
     await_idle(watch, deployment)
     (options.folder / "anchors.json").write_text(json.dumps(_read_anchors(deployment, record)))
     (options.folder / "record.pickle").write_bytes(pickle.dumps(record))

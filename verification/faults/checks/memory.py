@@ -11,6 +11,10 @@ LEAST_ROOM_TO_SPILL = 1024 * MIB
 GATEWAYS_EXTRA = 384 * MIB
 GATEWAYS_EXTRA_A_WORKER = 128 * MIB
 
+# A job that can be resumed keeps only its versions and its stored replies.
+IDLE_UNASKED = {INTERMEDIATES: 0, SPILLED: 0}
+IDLE = IDLE_UNASKED | {VERSIONS: 1}
+
 
 def check(record: Record, findings: Findings) -> None:
     sites = record.book.size.sites
@@ -18,7 +22,9 @@ def check(record: Record, findings: Findings) -> None:
         for gauge, limit in _limits(record, site).items():
             if (highest := record.highest[site, gauge]) > limit:
                 findings.violate("within-budget", f"{gauge} of {site} reached {highest / MIB:.1f} MiB")
-        for gauge, idle in ((INTERMEDIATES, 0), (SPILLED, 0), (VERSIONS, 1)):
+        for gauge, idle in IDLE.items():
+            if gauge in IDLE_UNASKED and (left := record.left_unasked.get((site, gauge), idle)) != idle:
+                findings.violate("freed", f"{gauge} of {site} is {left:.0f} while failed jobs can be resumed")
             if (left := record.last[site, gauge]) != idle:
                 findings.violate("freed", f"{gauge} of {site} is {left:.0f} after all jobs have ended")
     for node, files in record.stored_replies.items():
