@@ -29,6 +29,8 @@ def _loans() -> pd.DataFrame:
     loans[["assets", "stock"]] = (7e7 * np.exp(random.normal(size=(ROWS, 2)) / 2)).round(2)
     loans[["low", "middle", "high"]] = np.eye(3)[random.choice(3, ROWS, p=[0.2, 0.3, 0.5])]
     whole = loans.assets.round() + net
+    tier = pd.Series(np.array([1, 2, 2, 3])[row % 4] * 1e5 / 7)
+    tiers = {"tier": tier, "nudged_tier": np.nextafter(tier, np.where(y == 1, np.inf, tier))}
     return loans.assign(
         **{f"off{digits}": gross + y / 10**digits for digits in OFFSETS},
         term=random.choice(["long", "short"], ROWS),
@@ -41,7 +43,10 @@ def _loans() -> pd.DataFrame:
         faint=np.nextafter(loans.assets, np.where(random.random(ROWS) < 0.47 + 0.06 * y, np.inf, 0)),
         seldom=np.nextafter(whole, np.where(y * (row < 60) == 1, np.inf, whole)),
         whole_assets=loans.assets.round(),
+        **tiers,
+        **{f"some_{name}": column.mask(row // 4 % 5 == 0) for name, column in tiers.items()},
         one=1,
+        counted=1 * (row // 4 % 7 > 0),
         twice=2 * net,
         monthly=gross / 12,
         micros=interest * 1e6,
@@ -63,7 +68,7 @@ LOANS = _loans()
 @pytest.fixture(scope="module")
 def client(tmp_path_factory):
     books = {"north": LOANS[: ROWS // 2], "south": LOANS[ROWS // 2 :]}
-    with cluster_of(tmp_path_factory.mktemp("slopes"), books, LIBRARY | {"weights": {"loans": ["one"]}}) as cluster:
+    with cluster_of(tmp_path_factory.mktemp("slopes"), books, LIBRARY | {"weights": {"loans": ["one", "counted"]}}) as cluster:
         yield larkspur.connect(cluster.folder)
 
 
@@ -132,19 +137,22 @@ LAST_PLACES = {
     "closed": {"opened": 1},
     "nudged": {"net": 1, "interest": 1},
     "faint": {"assets": 1},
+    "nudged_tier": {"tier": 1},
+    "some_nudged_tier": {"some_tier": 1},
 }
-"""These differ from them by a last place that tells of the label."""
+"""These differ from them by a last place that tells of the label. Half the tiers are at their mean, as a fill is."""
 
 IN_CENTS = {"gross", "wealth"}
 
 
-def assert_follows(model, column, multiples):
+def assert_follows(model, column, multiples, weight=None):
     """The reference fits the other columns and, in place of this one, what exact arithmetic leaves of it."""
-    others, present = [*multiples, "z"], LOANS[column].notna()
-    cells = LOANS.loc[present, [column, *multiples]].to_numpy()
+    loans = LOANS[LOANS[weight or "one"] > 0]
+    others, present = [*multiples, "z"], loans[column].notna()
+    cells = loans.loc[present, [column, *multiples]].to_numpy()
     cells = np.vectorize(lambda cell: Fraction(str(cell) if column in IN_CENTS else cell), otypes=[object])(cells)
     left = cells[:, 0] - cells[:, 1:] @ [Fraction(multiple) for multiple in multiples.values()]
-    rows = LOANS[[*others, "one"]].assign(left=pd.Series(left - left.mean(), LOANS.index[present], dtype=float))
+    rows = loans[[*others, "one"]].assign(left=pd.Series(left - left.mean(), loans.index[present], dtype=float))
     design = (rows - rows.mean()).fillna(0).assign(one=1).to_numpy()
 
     to_slopes = np.eye(len(others) + 1, len(others) + 2, k=-1)
@@ -152,9 +160,9 @@ def assert_follows(model, column, multiples):
     penalty, w, ridge = to_slopes.T @ to_slopes, np.zeros(len(others) + 2), isinstance(model, Ridge)
     for _ in range(12):
         mean = design @ w if ridge else expit(design @ w)
-        curvature = LOANS.one.to_numpy() if ridge else mean * (1 - mean)
-        w += np.linalg.solve(design.T * curvature @ design + penalty, design.T @ (LOANS.y - mean) - penalty @ w)
-    model.fit("loans", "y", [column, *others])
+        curvature = loans.one.to_numpy() if ridge else mean * (1 - mean)
+        w += np.linalg.solve(design.T * curvature @ design + penalty, design.T @ (loans.y - mean) - penalty @ w)
+    model.fit("loans", "y", [column, *others], sample_weight=weight)
     assert norm(model.coef_ - to_slopes @ w) < 1e-9 * norm(model.coef_)
 
 
@@ -162,6 +170,10 @@ def assert_follows(model, column, multiples):
 @pytest.mark.parametrize("column", RELATIONS | LAST_PLACES)
 def test_columns_that_depend_have_the_slopes_of_exact_arithmetic(client, kind, column):
     assert_follows(kind(client=client), column, (RELATIONS | LAST_PLACES)[column])
+
+
+def test_so_do_filled_ones_among_rows_of_no_weight(client):
+    assert_follows(Ridge(client=client), "some_nudged_tier", {"some_tier": 1}, "counted")
 
 
 @pytest.mark.parametrize("kind", [Ridge, LogisticRegression])

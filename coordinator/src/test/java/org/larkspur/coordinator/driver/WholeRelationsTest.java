@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.larkspur.algebra.Matrix;
@@ -31,8 +32,20 @@ class WholeRelationsTest {
         double[] days = random.doubles(MemoryConsortium.ROWS).toArray();
         Matrix times =
                 table(2, (row, col) -> microsecond * Math.rint(1.7e15 + 1e13 * days[row]) + col * delay * (row % 2));
-        Matrix label = table(1, (row, _) -> effect * (row % 2) + days[row] + random.nextGaussian());
+        assertExact(times, table(1, (row, _) -> effect * (row % 2) + days[row] + random.nextGaussian()));
+    }
 
+    @Test
+    void rowsAtTheMeanAreNotTakenForFilledGaps() throws IOException, InterruptedException {
+        Random random = new Random(1);
+        double[] days = random.doubles(MemoryConsortium.ROWS).toArray();
+        Arrays.fill(days, 0, 2, Arrays.stream(days).skip(2).average().orElseThrow());
+        assertExact(
+                table(2, (row, col) -> 1.7e9 + 1e7 * days[row] + col * Math.ulp(1.7e9) * (row % 2)),
+                table(1, (row, _) -> row % 2 + days[row] + random.nextGaussian()));
+    }
+
+    private static void assertExact(Matrix times, Matrix label) throws IOException, InterruptedException {
         // The score is (first + second slope) * time + second slope * delay.
         double[] time = centred(row -> times.get(row, 0) - times.get(0, 0));
         double[] later = centred(row -> times.get(row, 1) - times.get(row, 0));
