@@ -52,6 +52,7 @@ import org.larkspur.protocol.codec.Messages;
 import org.larkspur.protocol.codec.MomentTables;
 import org.larkspur.protocol.link.LinkKind;
 import org.larkspur.site.boundary.LogHead;
+import org.larkspur.site.gateway.Gateway;
 import org.larkspur.site.policy.SitePolicy;
 
 /** What a site lets out, whom it serves, and for how long it holds things. */
@@ -417,6 +418,18 @@ class GatewayTest {
         assertThat(site.versionsAfterUpkeep()).isEqualTo(2);
         world.hub(Simulation.SECOND).lead(2);
         world.advance(3);
+        assertThat(site.versionsAfterUpkeep()).isEqualTo(1);
+    }
+
+    @Test
+    void pinsGoInTheEndThoughNoOtherCoordinatorEverLeads() throws Exception {
+        world.ask(world.open("job", LOANS), sums(CARRIED.kept(), CARRIED));
+        site.publish(LOANS, 1);
+        world.advance(3);
+        world.kill(FIRST);
+        world.idleFor(Gateway.PINS_LAPSE.minusMinutes(1), site);
+        assertThat(site.versionsAfterUpkeep()).isEqualTo(2);
+        world.advance(65);
         assertThat(site.versionsAfterUpkeep()).isEqualTo(1);
     }
 

@@ -172,6 +172,17 @@ final class Simulation implements AutoCloseable {
         }
     }
 
+    /** For days, whose ticks would take too long. One site's clock runs, and the other nodes sleep through it. */
+    void idleFor(Duration span, TestSite site) {
+        assertThat(site).extracting("gateway.clock").isInstanceOfSatisfying(AwakeClock.class, clock -> {
+            for (long second = span.toSeconds(); second > 0; second--) {
+                elapsed = elapsed.plusSeconds(1);
+                clock.tick();
+            }
+        });
+        advance(1);
+    }
+
     /**
      * Runs a job on a thread of its own, until it has to wait. The thread is virtual, because such a one counts as runnable
      * from the moment that it is woken. A platform thread seems to wait until it gets a core, and the clock would outrun it.
