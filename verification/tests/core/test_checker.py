@@ -6,16 +6,17 @@ import os
 import socket
 import sqlite3
 import subprocess
+from collections import defaultdict
 from types import SimpleNamespace
 
 import pytest
 
-from ...faults.checks import boundary, explanations, ledger, loops, outages, perimeter, removals, results
+from ...faults.checks import boundary, explanations, ledger, loops, memory, outages, perimeter, removals, results
 from ...faults.checks.findings import Findings
 from ...faults.modellers import Poisson
 from ...faults.record import ANOTHER_SCRIPT, Exchange, Fault, Order, Publication, Record, Skew
 from ...faults.sizes import SIZES
-from ...faults.watch import listening_ports, memory_cap, recovery_pieces
+from ...faults.watch import INTERMEDIATES, SPILLED, VERSIONS, listening_ports, memory_cap, recovery_pieces
 from ...faults.work import Joined, Products
 from ...harness.command import ROOT
 
@@ -239,6 +240,14 @@ def test_stored_replies_are_seen_in_a_ledger(tmp_path, document, stray):
 
 
 @pytest.mark.skipif(not os.path.exists("/proc/self/net/tcp"), reason="the checker needs Linux")
+@pytest.mark.parametrize("gauge, claims", [(INTERMEDIATES, {"freed"}), (SPILLED, {"freed"}), (VERSIONS, set())])
+def test_a_site_may_keep_only_versions_until_a_failed_job_is_cancelled(gauge, claims):
+    sites = SIZES["small"].sites
+    idle = {(site, name): value for site in sites for name, value in memory.IDLE.items()}
+    record = record_of(highest=defaultdict(float), last=idle, left_unasked=idle | {(sites[0], gauge): 2})
+    assert violated(memory, record) == claims
+
+
 def test_a_port_is_seen_for_as_long_as_it_is_open():
     with socket.create_server(("127.0.0.1", 0)) as server:
         port = server.getsockname()[1]
