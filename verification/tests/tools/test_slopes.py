@@ -11,6 +11,7 @@ from larkspur import LogisticRegression, Ridge, errors
 from numpy.linalg import norm
 from scipy.special import expit
 
+from ..known.marks import known_issue
 from .books import LIBRARY, cluster_of
 
 ROWS = 4000
@@ -72,9 +73,9 @@ def client(tmp_path_factory):
         yield larkspur.connect(cluster.folder)
 
 
-def exact_slopes(columns, label, alpha):
+def exact_slopes(columns, label, alpha, loans=LOANS):
     """A ridge's, in fractions, from the stored doubles."""
-    rows = np.vectorize(Fraction, otypes=[object])(LOANS[[*columns, "one", label]].to_numpy(dtype=float))
+    rows = np.vectorize(Fraction, otypes=[object])(loans[[*columns, "one", label]].to_numpy(dtype=float))
     system = rows[:, :-1].T @ rows
     for i in range(len(columns)):
         system[i, i] += Fraction(alpha)
@@ -174,6 +175,15 @@ def test_columns_that_depend_have_the_slopes_of_exact_arithmetic(client, kind, c
 
 def test_so_do_filled_ones_among_rows_of_no_weight(client):
     assert_follows(Ridge(client=client), "some_nudged_tier", {"some_tier": 1}, "counted")
+
+
+@known_issue("K19: a fill at the mean is taken for the exact mean", symptom="the slopes of other fills")
+def test_medians_that_lie_at_the_means_keep_their_last_places(client):
+    columns = ["some_nudged_tier", "some_tier"]
+    with suppress(errors.NumericallyUnstable):
+        model = Ridge(impute="median", client=client).fit("loans", "y", columns)
+        wanted = exact_slopes(columns, "y", 1, model.preprocess(LOANS).assign(one=1, y=LOANS.y))
+        assert norm(model.coef_ - wanted) < 1e-9 * norm(wanted), "the slopes of other fills"
 
 
 @pytest.mark.parametrize("kind", [Ridge, LogisticRegression])
