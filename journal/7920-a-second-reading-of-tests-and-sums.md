@@ -17,7 +17,7 @@ So a row that lies there by itself lost its remainder, even in a book without ga
 | A flag for each column that has gaps | It leaves the hole in every book with gaps |
 | **Hand the fit the columns before they are filled** | Chosen. They are read only for a dependence, and sites admit `is.nan` where they refused a comparison |
 
-**Still open, as K19.** An encoding does not say how its fill was found. A median that equals the mean to 11 digits is taken for it: 1e-4 off on three symmetric tiers. A flag in the encoding would mend it, and change the format of stored models.
+**A second hole.** An encoding does not say how its fill was found. A median that equals the mean to 11 digits is taken for it: 1e-4 off on three symmetric tiers. The encoding now says so, in a cell that a number did not use. Only the fit reads it, so saved models are as they were.
 
 These held, to 2e-15: two relations at once, one remainder twice, mixed signs and zeros, sizes of 1e-8 and 4e15, a heavy tail, a constant, and mean fills under a sum or a rate.
 Times since 1970 with a spread of 1e4 s or less, a constant such as pi, and three amounts at a rate of 1.08731 were refused by name.

@@ -11,7 +11,6 @@ from larkspur import LogisticRegression, Ridge, errors
 from numpy.linalg import norm
 from scipy.special import expit
 
-from ..known.marks import known_issue
 from .books import LIBRARY, cluster_of
 
 ROWS = 4000
@@ -177,13 +176,12 @@ def test_so_do_filled_ones_among_rows_of_no_weight(client):
     assert_follows(Ridge(client=client), "some_nudged_tier", {"some_tier": 1}, "counted")
 
 
-@known_issue("K19: a fill at the mean is taken for the exact mean", symptom="the slopes of other fills")
 def test_medians_that_lie_at_the_means_keep_their_last_places(client):
     columns = ["some_nudged_tier", "some_tier"]
     with suppress(errors.NumericallyUnstable):
         model = Ridge(impute="median", client=client).fit("loans", "y", columns)
         wanted = exact_slopes(columns, "y", 1, model.preprocess(LOANS).assign(one=1, y=LOANS.y))
-        assert norm(model.coef_ - wanted) < 1e-9 * norm(wanted), "the slopes of other fills"
+        assert norm(model.coef_ - wanted) < 1e-9 * norm(wanted)
 
 
 @pytest.mark.parametrize("kind", [Ridge, LogisticRegression])
