@@ -57,6 +57,7 @@ import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.testing.KnownIssue;
 
 /** A lender, a partner and a dealer over real TLS, under a coordinator that the test plays, and that does not always behave. */
 @Timeout(120)
@@ -271,6 +272,48 @@ class JoinedSumTest {
                 .containsOnly(Refusal.UNCERTIFIED_SUM)
                 .hasSize(2);
         assertThat(partner.logText()).doesNotContain("\"what\":\"scores\"");
+    }
+
+    /** The other scores vary, so nothing is a heap. But they leave most of the circle empty, where one row shows in exact waves. */
+    @Test
+    @KnownIssue(value = "J6: waves give a score that lies far from all others", symptom = "one default's own value")
+    void wavesAreRefusedIfOneScoreOfAClassLiesFarFromAllOthers() throws IOException {
+        Random random = new Random(4);
+        int odd = IntStream.range(0, rows)
+                .filter(row -> x.get(row, 2) == 1)
+                .findFirst()
+                .orElseThrow();
+        z = Cellwise.tabulate(FIRST_ROW + rows, 4, (row, _) -> row == FIRST_ROW + odd ? 4.5 : random.nextDouble(-1, 0));
+        partner.close();
+        root = Files.createDirectory(root.resolve("outlying"));
+        partner = party("partner", z);
+        assertThat(stream().refusals()).isEmpty();
+
+        Try done = waves(0, 16, 0.1, 0, 0, 0, 0.5);
+
+        double position = ScoreWaves.highestPosition(16) / (1 + Math.exp(-0.1 * x.get(odd, 0) - 0.5 * 4.5));
+        assertThat(done.refusals().isEmpty() ? positionFarFrom(0.38, sumOf(done, 2 * 33)) : 0)
+                .as("one default's own value, read from the waves")
+                .isNotCloseTo(position, within(1e-4));
+    }
+
+    /** Each difference of neighbouring harmonics weighs a row by its distance from the crowd, until only the farthest is left. */
+    private static double positionFarFrom(double crowd, RingMatrix waves) {
+        double[] cosines = new double[16];
+        double[] sines = new double[16];
+        Arrays.setAll(cosines, k -> FixedPoint.decode(waves.get(33 + k, 0), 0, SharedWaves.SUM_BITS));
+        Arrays.setAll(sines, k -> FixedPoint.decode(waves.get(33 + 16 + k, 0), 0, SharedWaves.SUM_BITS));
+        double cos = Math.cos(2 * Math.PI * crowd);
+        double sin = Math.sin(2 * Math.PI * crowd);
+        for (int left = 15; left >= 2; left--) {
+            for (int k = 0; k < left; k++) {
+                double cosine = cosines[k];
+                cosines[k] = cosines[k + 1] - (cos * cosine - sin * sines[k]);
+                sines[k] = sines[k + 1] - (sin * cosine + cos * sines[k]);
+            }
+        }
+        double turns = (Math.atan2(sines[1], cosines[1]) - Math.atan2(sines[0], cosines[0])) / (2 * Math.PI);
+        return turns - Math.floor(turns);
     }
 
     @Test
