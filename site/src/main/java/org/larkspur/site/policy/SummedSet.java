@@ -1,5 +1,6 @@
 package org.larkspur.site.policy;
 
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -29,6 +30,13 @@ record SummedSet(
 
     static SummedSet outside(Set<RowExpr> zero) {
         return new SummedSet(Set.of(), zero, Optional.empty(), PartRules.Term.ONE, ColumnOrder.Earlier.NONE);
+    }
+
+    /** The rows that meet all of these conditions but that one. */
+    static SummedSet lacking(RowExpr one, Set<RowExpr> conditions) {
+        Set<RowExpr> rest = new HashSet<>(conditions);
+        rest.remove(one);
+        return new SummedSet(rest, Set.of(one), Optional.empty(), PartRules.Term.ONE, ColumnOrder.Earlier.NONE);
     }
 
     SummedSet summing(RowExpr column, PartRules.Term kind, ColumnOrder.Earlier unlike) {

@@ -205,19 +205,23 @@ final class SummedSets {
                             others.isEmpty() || columns.isAmount(column) || isCodeInOthersBin(column, others));
             if (stored.isPresent()) {
                 ColumnOrder.Earlier earlier = columns.amountsBefore(stored.get());
-                PartRules.Term term = others.isEmpty() || columns.isAmount(stored.get())
+                // Times an amount, a count's exceptions give that amount's sum over their rows.
+                PartRules.Term term = others.isEmpty() || storedAmong(product).anyMatch(columns::isAmount)
                         ? PartRules.Term.COLUMN
                         : PartRules.Term.CODE;
                 sets.accept(SummedSet.where(others).summing(factor, term, earlier));
                 // Only beside a 0/1 factor does the sum over the other rows follow by subtraction.
-                if (others.size() == 1
-                        && others.stream()
-                                .flatMap(other -> StoredColumn.of(other).stream())
-                                .allMatch(other -> other.isFlagIn(snapshot))) {
-                    sets.accept(SummedSet.outside(others).summing(factor, term, earlier));
+                for (RowExpr other : others) {
+                    if (StoredColumn.of(other).map(own -> own.isFlagIn(snapshot)).orElse(others.size() == 1)) {
+                        sets.accept(SummedSet.lacking(other, others).summing(factor, term, earlier));
+                    }
                 }
             }
         }
+    }
+
+    private static Stream<StoredColumn> storedAmong(Set<RowExpr> factors) {
+        return factors.stream().flatMap(factor -> StoredColumn.of(factor).stream());
     }
 
     /** In its own bins it tells only what its mean and its histogram do, and the library looks there for rare values. */

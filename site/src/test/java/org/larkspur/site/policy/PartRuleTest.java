@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
@@ -566,6 +567,21 @@ class PartRuleTest {
         open(50, "");
 
         assertStays(site.sum(site.test("debt", BinaryOp.LESS, 20).zip(BinaryOp.MULTIPLY, site.column("other"))));
+    }
+
+    /** Beside the bin's incomes, the product gives those of the rows in which the other factor is not 1. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "2, 12"})
+    void anAmountTimesAFlagOrACountLeavesNoFewRowsOfABin(double other, int rows) throws IOException {
+        add(0, 3000);
+        book.values().forEach(row -> row[OTHER] = row[DEBT] < 3 || random.nextBoolean() ? 1 : other);
+        book.values().stream().filter(row -> row[DEBT] == 1).limit(rows).forEach(row -> row[OTHER] = other);
+        open(50, "");
+        RowExpr product = site.column("income").zip(BinaryOp.MULTIPLY, site.column("other"));
+
+        assertCleared(site.sum(site.test("debt", BinaryOp.LESS, 3).zip(BinaryOp.MULTIPLY, site.column("income"))));
+        assertStays(site.sum(site.test("debt", BinaryOp.LESS, 3).zip(BinaryOp.MULTIPLY, product)));
+        assertCleared(site.sum(site.test("debt", BinaryOp.LESS, 75).zip(BinaryOp.MULTIPLY, product)));
     }
 
     @Test
