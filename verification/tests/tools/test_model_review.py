@@ -119,6 +119,18 @@ def test_segments_are_compared_at_the_same_cutoffs(model):
         assert_within_their_errors(own, model, LOANS[LOANS.term == term])
 
 
+def test_an_exposure_that_is_mostly_zero_is_blurred_by_the_size_of_its_other_rows(tmp_path):
+    random = np.random.default_rng(79)
+    loans = pd.DataFrame({"score": random.normal(size=40_000)})
+    loans["bad"] = (random.logistic(size=len(loans)) < loans.score / 2 - 3.8).astype(int)
+    with cluster_of(tmp_path, {"north": loans[:20_000], "south": loans[20_000:]}, POLICY | {"segments": {}, "derived": {}, "weights": {}, "outcomes": {}}) as own:
+        fitted = LogisticRegression(client=larkspur.connect(own.folder)).fit("loans", "bad", ["score"])
+        found = fitted.cutoffs("loans", "bad", exposure="bad")
+    assert (found.exposure_error >= 11).all(), "the defaults are counted with less noise than a count has"
+    for line in found.itertuples():
+        assert abs(line.exposure - loans.bad[predictions(fitted, loans) <= line.cutoff].sum()) <= line.exposure_error
+
+
 @pytest.mark.parametrize("at", [0, 5, [], ["0.1"], [0.1, np.nan]])
 def test_a_cutoff_is_a_probability(model, at):
     with pytest.raises(ValueError, match="probabilities between 0 and 1"):
