@@ -73,7 +73,7 @@ Someone who had not built it subtracted versions on a real store, and got one bo
 | New loans owe their whole amount, and one old loan leaves: the change in amount less balance is its repayments | two columns must also differ among the rows that hide a rewrite. The price: `balance` is refused in a step with under 50 departures |
 | A thin bin times each side of a matured flag passes, and the two add up to the bin | each set is judged without its flags too |
 | 200 flags are set, and 199 of them cleared a month later | a row that matured in the last step does not count in the next. A longer cycle stays open |
-| Loans return under new keys with one cell changed | **not mended,** K61. Matching them column by column would cancel honest arrivals by chance, once many rows leave |
+| Loans return under new keys with one cell changed | two rows are one loan if they agree in any two of the eight most varied columns, and chance explains that in under 0.5% of rows. One column alone would cancel honest arrivals once many rows leave, so a loan that keeps only one still counts as new: K61 |
 
 ## What it costs
 

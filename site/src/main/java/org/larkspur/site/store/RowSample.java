@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Some of the rows that changed in one way: an even sample, and beside it the first few of each group, so that no rare group is missed. */
 final class RowSample {
@@ -18,8 +19,9 @@ final class RowSample {
      * @param parts in each view
      * @param kinds those that it has entered, or has left with the book
      * @param flagsBefore the earlier states of a row that stayed
+     * @param traits see {@link Lookalikes}
      */
-    record Row(long position, long hash, int[] parts, BitSet kinds, byte[] flagsBefore) {}
+    record Row(long position, long hash, int[] parts, BitSet kinds, byte[] flagsBefore, double[] traits) {}
 
     private record Taken(Row row, long number, boolean isOfQuota) {}
 
@@ -89,5 +91,12 @@ final class RowSample {
     /** Takes out so many rows with each hash, and counts them off. */
     void cancel(Map<Long, Long> copies) {
         taken.removeIf(own -> copies.containsKey(own.row.hash) && copies.merge(own.row.hash, -1L, Long::sum) >= 0);
+    }
+
+    /** @return how many it has taken out */
+    int cancel(Predicate<Row> isCopy) {
+        int before = taken.size();
+        taken.removeIf(own -> isCopy.test(own.row));
+        return before - taken.size();
     }
 }

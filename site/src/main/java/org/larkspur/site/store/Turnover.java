@@ -15,7 +15,7 @@ import org.larkspur.site.store.RowSample.Row;
 /**
  * Compares two versions of a book, in the columns that both have. It finds the rows that have arrived, those that have left, and those
  * that have <i>matured</i>: one of their flags has changed. A row with any other change is in none of these, since it hides nothing in
- * the columns that stayed. Nor is a row that has only been given another key.
+ * the columns that stayed. Nor is a row that has been given another key.
  */
 final class Turnover {
     enum Kind {
@@ -42,6 +42,7 @@ final class Turnover {
     private final double[] cells;
     private final boolean hasOnlyFlags;
     private final boolean isPrefix;
+    private final Lookalikes lookalikes;
     private final RowSample arrived;
     private final RowSample left;
     private final RowSample matured;
@@ -51,6 +52,8 @@ final class Turnover {
     private boolean keepsAllButFlags;
     private boolean keepsOldRows;
     private boolean hasCopies;
+    private long goneRows;
+    private long comeRows;
 
     /**
      * @param earlier the history of the earlier version
@@ -76,6 +79,7 @@ final class Turnover {
         this.hasOnlyFlags =
                 IntStream.of(common).allMatch(field -> groups.flags().stream().anyMatch(flag -> flag.field() == field));
         this.isPrefix = wasServed && after.beginsWith(before);
+        this.lookalikes = new Lookalikes(after, isPrefix || after.isRange() ? new int[0] : common);
         this.arrived = new RowSample(groups, threshold);
         this.left = new RowSample(groups, threshold);
         this.matured = new RowSample(groups, threshold);
@@ -159,6 +163,8 @@ final class Turnover {
 
     private void note(BookTable.Rows old, BookTable.Rows fresh, int differing, RowHistory earlier, boolean wasServed) {
         keepsOldRows &= differing == 0;
+        goneRows += old != null && (fresh == null || isAnotherRow(differing)) ? 1 : 0;
+        comeRows += fresh != null && (old == null || isAnotherRow(differing)) ? 1 : 0;
         int flags = differing == 0 ? 0 : noteChangedFlags(old, fresh);
         keepsAllButFlags &= old != null && fresh != null && differing == flags;
         if (old == null || fresh == null || differing > 0 || earlier.hidesChanges(old.position())) {
@@ -188,6 +194,11 @@ final class Turnover {
         } else if (flags > 0 && !hadMatured.test(fresh.key())) {
             matured.add(rowOf(fresh, old));
         }
+    }
+
+    /** Of the row with the same key. A position is no sign of being the same loan. */
+    private boolean isAnotherRow(int differing) {
+        return differing == common.length || (differing > 0 && !after.hasKeys());
     }
 
     private int noteChangedFlags(BookTable.Rows old, BookTable.Rows fresh) {
@@ -221,7 +232,7 @@ final class Turnover {
                 flagsBefore[at] = (byte) flag.stateIn(enters ? old : row);
             }
         }
-        return new Row(row.position(), isPrefix ? 0 : hashOf(row), parts, kinds, flagsBefore);
+        return new Row(row.position(), isPrefix ? 0 : hashOf(row), parts, kinds, flagsBefore, lookalikes.traitsOf(row));
     }
 
     private long hashOf(BookTable.Rows row) {
@@ -247,7 +258,15 @@ final class Turnover {
         Map<Long, Long> come = new HashMap<>();
         Stream.concat(arrived().stream(), matured().stream()).forEach(row -> gone.put(row.hash(), 0L));
         left().forEach(row -> come.put(row.hash(), 0L));
+        Lookalikes.Search amongGone = lookalikes.new Search(arrived(), goneRows);
+        Lookalikes.Search amongCome = lookalikes.new Search(left(), comeRows);
         walk((old, fresh, differing) -> {
+            if (old != null && (fresh == null || isAnotherRow(differing))) {
+                amongGone.compareWith(old);
+            }
+            if (fresh != null && (old == null || isAnotherRow(differing))) {
+                amongCome.compareWith(fresh);
+            }
             if (old != null && (fresh == null || differing > 0)) {
                 hasCopies |= gone.computeIfPresent(hashOf(old), (_, rows) -> rows + 1) != null;
             }
@@ -255,6 +274,12 @@ final class Turnover {
                 come.computeIfPresent(hashOf(fresh), (_, rows) -> rows + 1);
             }
         });
+        int sampled = arrived().size();
+        boolean haveMoved = 2 * arrived.cancel(amongGone::hasFound) > sampled;
+        hasCopies |= haveMoved;
+        left.cancel(amongCome::hasFound);
+        // Where rows have shifted, another flag at a position is another loan's.
+        matured.cancel(_ -> haveMoved && !after.hasKeys());
         arrived.cancel(gone);
         matured.cancel(gone);
         left.cancel(come);

@@ -89,9 +89,6 @@ class SubtractedVersionsTest {
     }
 
     @Test
-    @KnownIssue(
-            value = "K61: rows that return under new keys with one cell changed count as new",
-            symptom = ONE_BORROWER)
     void loansThatReturnUnderNewKeysWithOneNewCellHideNothingInTheOthers() throws IOException {
         open("", "");
         double before = total(site.column("amount"));
@@ -149,6 +146,24 @@ class SubtractedVersionsTest {
         site.publish(book);
 
         assertThat(total(amountOfTheLate) - before).as(ONE_BORROWER).isNotEqualTo(fellLate.getFirst()[AMOUNT]);
+    }
+
+    @Test
+    @KnownIssue(
+            value = "K61: loans under new keys count as new if only one varied column stays",
+            symptom = ONE_BORROWER)
+    void norDoThoseThatKeepOnlyTheirAmount() throws IOException {
+        open("", "");
+        double before = total(site.column("amount"));
+        double[] left = book.remove(7L);
+        for (long key = 1000; key < 2000; key++) {
+            book.put(key + 20_000, book.remove(key));
+            book.get(key + 20_000)[BALANCE]--;
+            book.get(key + 20_000)[AGE]++;
+        }
+        site.publish(book);
+
+        assertThat(before - total(site.column("amount"))).as(ONE_BORROWER).isNotEqualTo(left[AMOUNT]);
     }
 
     private void open(String segments, String outcomes) throws IOException {
