@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.testing.KnownIssue;
 
 /** Subtracts a site's answers for two versions, and looks for one borrower's value in the difference. */
 class SubtractedVersionsTest {
@@ -50,7 +51,9 @@ class SubtractedVersionsTest {
 
         double after = total(amountOfTheYoung(), site.test("late", BinaryOp.LESS, 1))
                 + total(amountOfTheYoung(), site.test("late", BinaryOp.GREATER_OR_EQUAL, 1));
-        assertThat(after - before).as(ONE_BORROWER).isNotEqualTo(book.lastEntry().getValue()[AMOUNT]);
+        assertThat(after - before)
+                .as(ONE_BORROWER)
+                .isNotEqualTo(book.lastEntry().getValue()[AMOUNT]);
     }
 
     @Test
@@ -143,6 +146,24 @@ class SubtractedVersionsTest {
         site.publish(book);
 
         assertThat(total(amountOfTheLate) - before).as(ONE_BORROWER).isNotEqualTo(fellLate.getFirst()[AMOUNT]);
+    }
+
+    @Test
+    @KnownIssue(
+            value = "K61: loans under new keys count as new if only one varied column stays",
+            symptom = ONE_BORROWER)
+    void norDoThoseThatKeepOnlyTheirAmount() throws IOException {
+        open("", "");
+        double before = total(site.column("amount"));
+        double[] left = book.remove(7L);
+        for (long key = 1000; key < 2000; key++) {
+            book.put(key + 20_000, book.remove(key));
+            book.get(key + 20_000)[BALANCE]--;
+            book.get(key + 20_000)[AGE]++;
+        }
+        site.publish(book);
+
+        assertThat(before - total(site.column("amount"))).as(ONE_BORROWER).isNotEqualTo(left[AMOUNT]);
     }
 
     private void open(String segments, String outcomes) throws IOException {
