@@ -1,7 +1,7 @@
 # Probing the rules for versions, products and cut-offs
 
 Someone who had written none of [7000](7000-rolling-books.md), [7800](7800-a-models-review.md), 7400 to 7402 and 7500 read them, and then asked for one borrower's values, as an analyst with the library.
-It took half an hour, and is no audit. Every leak was first seen in the code, and then run.
+It took twenty minutes, and is no audit. Every leak below was run.
 
 ## Found
 
@@ -11,7 +11,7 @@ It took half an hour, and is no audit. Every leak was first seen in the code, an
 | The same with a count for the flag | Twelve rows' sum: a count may have a tenth of exceptions in a bin | mended |
 | `cutoffs(exposure="bad")`, with 2.5% defaults | A quarter of a count's noise. Rounding gave the exact defaults at three cut-offs of four | mended |
 | New loans owe their whole amount, and one old loan leaves | Its repayments, from two columns' totals in two versions | mended |
-| 1,000 rows return under new keys, each with one changed cell | They counted as departed and as new, and so gave a departed loan's amount | mended |
+| 1,000 rows return under new keys, each with one changed cell | They counted as departed and as new, and so gave a departed loan's amount | mended, but for K61 |
 | A flag is set in 200 rows, and then cleared in 199 | The last one's amount | mended |
 | A version of flags alone, after a batch with one row in a bin | That row, from the flag's two sides | mended |
 | Rows gain an undeclared flag and then leave, or arrive with it and then lose it | The amount of the one that stays | X18 |
@@ -35,7 +35,7 @@ The class would be closed by keeping every flag in the classes, at two cells a r
 | Products in a cohort: a flag, a rate that is 1 in all but one row, a flag's near complement, a flag with one 2 | withheld or denied |
 | A shared model's job: its result, a repeat, a resume, a cancel, sharing it on | not found, and not listed |
 | `SummaryCertificate` against a pass, on 1,500 further odd columns, with floors and negative or extreme scales | the same verdict for each; 1,039 cleared |
-| The scripts that first showed X6, and two of X4's | nothing read, before the mends above |
+| The scripts that first showed X6, and two of X4's | nothing read, before the mends of versions above |
 
 ## Only read
 

@@ -212,7 +212,9 @@ final class SummedSets {
                 sets.accept(SummedSet.where(others).summing(factor, term, earlier));
                 // Only beside a 0/1 factor does the sum over the other rows follow by subtraction.
                 for (RowExpr other : others) {
-                    if (StoredColumn.of(other).map(own -> own.isFlagIn(snapshot)).orElse(others.size() == 1)) {
+                    if (StoredColumn.of(other)
+                            .map(own -> own.isFlagIn(snapshot))
+                            .orElse(others.size() == 1)) {
                         sets.accept(SummedSet.lacking(other, others).summing(factor, term, earlier));
                     }
                 }

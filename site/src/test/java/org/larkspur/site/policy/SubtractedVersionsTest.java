@@ -166,6 +166,59 @@ class SubtractedVersionsTest {
         assertThat(before - total(site.column("amount"))).as(ONE_BORROWER).isNotEqualTo(left[AMOUNT]);
     }
 
+    @Test
+    @KnownIssue(value = "X18: no cover is kept for an undeclared flag", symptom = ONE_BORROWER)
+    void loansThatHaveGainedAFlagHideNothingByLeaving() throws IOException {
+        assertLateLoansHideNothingByLeaving("");
+    }
+
+    @Test
+    void norDoThoseThatHaveGainedAnOutcome() throws IOException {
+        assertLateLoansHideNothingByLeaving("\"late\"");
+    }
+
+    @Test
+    @KnownIssue(value = "X18: no cover is kept for an undeclared flag", symptom = ONE_BORROWER)
+    void newLoansHideNothingByLosingAFlag() throws IOException {
+        assertNewLoansHideNothingByBeingCured("");
+    }
+
+    @Test
+    void norDoTheyByLosingAnOutcome() throws IOException {
+        assertNewLoansHideNothingByBeingCured("\"late\"");
+    }
+
+    private void assertLateLoansHideNothingByLeaving(String outcomes) throws IOException {
+        open("", outcomes);
+        double before = totalOfTheLate();
+        List<Long> fellLate = book.keySet().stream()
+                .filter(key -> book.get(key)[LATE] == 0)
+                .limit(500)
+                .toList();
+        fellLate.forEach(key -> book.get(key)[LATE] = 1);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        fellLate.stream().skip(1).forEach(book::remove);
+        book.tailMap(9000L).values().removeIf(row -> row[LATE] == 0);
+        site.publish(book);
+
+        assertThat(totalOfTheLate() - before).as(ONE_BORROWER).isNotEqualTo(book.get(fellLate.getFirst())[AMOUNT]);
+    }
+
+    private void assertNewLoansHideNothingByBeingCured(String outcomes) throws IOException {
+        open("", outcomes);
+        double before = totalOfTheLate();
+        add(10_000, 11_000);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        book.tailMap(10_000L).forEach((key, row) -> row[LATE] = key == 10_000 ? 1 : 0);
+        site.publish(book);
+
+        assertThat(totalOfTheLate() - before).as(ONE_BORROWER).isNotEqualTo(book.get(10_000L)[AMOUNT]);
+    }
+
+    private double totalOfTheLate() {
+        return total(site.column("amount").zip(BinaryOp.MULTIPLY, site.column("late")));
+    }
+
     private void open(String segments, String outcomes) throws IOException {
         add(0, 10_000);
         site = new GuardedSite(root, 50, segments, outcomes, COLUMNS, book);
