@@ -66,13 +66,13 @@ Departures alone need 400 rows, not 50. With 60, the book would move on and leav
 
 ## Attacked once it was built
 
-Someone who had not built it subtracted versions on a real store, and got one borrower's value in four ways (`SubtractedVersionsTest`).
+Someone who had not built it subtracted versions on a real store, and got one borrower's value in these ways (`SubtractedVersionsTest`).
 
 | Route | Mended by |
 |---|---|
 | New loans owe their whole amount, and one old loan leaves: the change in amount less balance is its repayments | two columns must also differ among the rows that hide a rewrite. The price: `balance` is refused in a step with under 50 departures |
 | A thin bin times each side of a matured flag passes, and the two add up to the bin | each set is judged without its flags too |
-| 200 flags are set, and 199 of them cleared a month later | a row that matured in the last step does not count in the next. A longer cycle stays open |
+| 200 flags are set, and 199 of them are cleared or leave a month later. Or new loans lose their flag | a row that came or matured in the last step does not count in the next, unless its label becomes known or a declared outcome changes. A longer cycle stays open |
 | Loans return under new keys with one cell changed | two rows are one loan if they agree in any two of the eight most varied columns, and chance explains that in under 0.5% of rows. One column alone would cancel honest arrivals once many rows leave, so a loan that keeps only one still counts as new: K61 |
 
 ## What it costs

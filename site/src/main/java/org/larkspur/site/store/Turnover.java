@@ -174,8 +174,8 @@ final class Turnover {
                             .forEach(view -> touchedParts[view].set(groups.partOf(view, row))));
         }
         if (fresh == null) {
-            // The version before their arrival lacks them too, so the newest rows hide nothing by leaving.
-            if (!earlier.isAmongNewest(old.position()) && old.fits()) {
+            // The version before the last lacks them too, in all or among their flag's rows.
+            if (!earlier.isAmongNewest(old.position()) && !hadMatured.test(old.key()) && old.fits()) {
                 left.add(rowOf(old, null));
             }
             return;
@@ -191,7 +191,7 @@ final class Turnover {
                 || (differing == common.length && !hasOnlyFlags)
                 || (!wasServed && earlier.hidesChanges(old.position()))) {
             arrived.add(rowOf(fresh, null));
-        } else if (flags > 0 && !hadMatured.test(fresh.key())) {
+        } else if (flags > 0 && !hadMatured.test(fresh.key()) && !(earlier.isAmongNewest(old.position()) && mayUndoArrival(old, fresh))) {
             matured.add(rowOf(fresh, old));
         }
     }
@@ -199,6 +199,13 @@ final class Turnover {
     /** Of the row with the same key. A position is no sign of being the same loan. */
     private boolean isAnotherRow(int differing) {
         return differing == common.length || (differing > 0 && !after.hasKeys());
+    }
+
+    /** A label that becomes known undoes nothing, and the {@link CoverRule} watches over a declared outcome. */
+    private boolean mayUndoArrival(BookTable.Rows old, BookTable.Rows fresh) {
+        return groups.flags().stream()
+                .filter(flag -> hasChanged(flag, old, fresh))
+                .noneMatch(flag -> flag.isOutcome() || flag.stateIn(old) == BookGroups.UNKNOWN);
     }
 
     private int noteChangedFlags(BookTable.Rows old, BookTable.Rows fresh) {

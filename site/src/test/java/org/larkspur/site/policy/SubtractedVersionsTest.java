@@ -2,6 +2,8 @@ package org.larkspur.site.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -164,6 +166,36 @@ class SubtractedVersionsTest {
         site.publish(book);
 
         assertThat(before - total(site.column("amount"))).as(ONE_BORROWER).isNotEqualTo(left[AMOUNT]);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\"late\""})
+    void loansThatFellLateHideNothingByLeaving(String outcomes) throws IOException {
+        open("", outcomes);
+        RowExpr amountOfTheLate = site.column("amount").zip(BinaryOp.MULTIPLY, site.column("late"));
+        double before = total(amountOfTheLate);
+        List<Long> fellLate = book.keySet().stream().filter(key -> book.get(key)[LATE] == 0).limit(500).toList();
+        fellLate.forEach(key -> book.get(key)[LATE] = 1);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        fellLate.stream().skip(1).forEach(book::remove);
+        book.tailMap(9000L).values().removeIf(row -> row[LATE] == 0);
+        site.publish(book);
+
+        assertThat(total(amountOfTheLate) - before).as(ONE_BORROWER).isNotEqualTo(book.get(fellLate.getFirst())[AMOUNT]);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\"late\""})
+    void newLoansHideNothingByLosingTheirFlag(String outcomes) throws IOException {
+        open("", outcomes);
+        RowExpr amountOfTheLate = site.column("amount").zip(BinaryOp.MULTIPLY, site.column("late"));
+        double before = total(amountOfTheLate);
+        add(10_000, 11_000);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        book.tailMap(10_000L).forEach((key, row) -> row[LATE] = key == 10_000 ? 1 : 0);
+        site.publish(book);
+
+        assertThat(total(amountOfTheLate) - before).as(ONE_BORROWER).isNotEqualTo(book.get(10_000L)[AMOUNT]);
     }
 
     private void open(String segments, String outcomes) throws IOException {
