@@ -191,7 +191,9 @@ final class Turnover {
                 || (differing == common.length && !hasOnlyFlags)
                 || (!wasServed && earlier.hidesChanges(old.position()))) {
             arrived.add(rowOf(fresh, null));
-        } else if (flags > 0 && !hadMatured.test(fresh.key()) && !(earlier.isAmongNewest(old.position()) && mayUndoArrival(old, fresh))) {
+        } else if (flags > 0
+                && !hadMatured.test(fresh.key())
+                && !(earlier.isAmongNewest(old.position()) && mayUndoArrival(old, fresh))) {
             matured.add(rowOf(fresh, old));
         }
     }

@@ -2,8 +2,6 @@ package org.larkspur.site.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +12,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.rows.RowExpr;
@@ -174,14 +174,19 @@ class SubtractedVersionsTest {
         open("", outcomes);
         RowExpr amountOfTheLate = site.column("amount").zip(BinaryOp.MULTIPLY, site.column("late"));
         double before = total(amountOfTheLate);
-        List<Long> fellLate = book.keySet().stream().filter(key -> book.get(key)[LATE] == 0).limit(500).toList();
+        List<Long> fellLate = book.keySet().stream()
+                .filter(key -> book.get(key)[LATE] == 0)
+                .limit(500)
+                .toList();
         fellLate.forEach(key -> book.get(key)[LATE] = 1);
         assertThat(site.publish(book)).contains("whole book: serving");
         fellLate.stream().skip(1).forEach(book::remove);
         book.tailMap(9000L).values().removeIf(row -> row[LATE] == 0);
         site.publish(book);
 
-        assertThat(total(amountOfTheLate) - before).as(ONE_BORROWER).isNotEqualTo(book.get(fellLate.getFirst())[AMOUNT]);
+        assertThat(total(amountOfTheLate) - before)
+                .as(ONE_BORROWER)
+                .isNotEqualTo(book.get(fellLate.getFirst())[AMOUNT]);
     }
 
     @ParameterizedTest
