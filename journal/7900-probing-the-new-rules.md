@@ -14,7 +14,7 @@ It took twenty minutes, and is no audit. Every leak below was run.
 | 1,000 rows return under new keys, each with one changed cell | They counted as departed and as new, and so gave a departed loan's amount | mended, but for K61 |
 | A flag is set in 200 rows, and then cleared in 199 | The last one's amount | mended |
 | A version of flags alone, after a batch with one row in a bin | That row, from the flag's two sides | mended |
-| Rows gain an undeclared flag and then leave, or arrive with it and then lose it | The amount of the one that stays | X18 |
+| Rows gain an undeclared flag and then leave, or arrive with it and then lose it | The amount of the one that stays | mended for the next version; X18 for later ones |
 | One joined score far from the rest of its class | Its place to 2e-7, from fourteen differences of neighbouring harmonics | J6 |
 
 **The product.** The site judged the rows outside a flag only where the flag stood alone beside an amount, since no cell of the library's had a bin, a flag and an amount together. `c * d` made such cells.
@@ -22,7 +22,7 @@ Now a flag's other side is judged beside any further tests, and a count that an 
 
 **The exposure.** Zeros lower a root mean square, and hide nothing. The size is now the sum of squares over the sum of magnitudes, which is 1 for any flag. A mean over the rows that are not 0 would need a count that sites can refuse.
 
-**X18.** Both histories wait if the flag is a declared outcome, since only then does the cover rule know its rows. Each job compares a version only with the last, so each way of undoing a change needs a remedy of its own.
+**X18.** These histories wait if the flag is a declared outcome, since only then does the cover rule know its rows. Each job compares a version only with the last, so each way of undoing a change needs a remedy of its own.
 The class would be closed by keeping every flag in the classes, at two cells a row for each.
 
 ## Held

@@ -12,6 +12,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.rows.RowExpr;
@@ -166,31 +168,12 @@ class SubtractedVersionsTest {
         assertThat(before - total(site.column("amount"))).as(ONE_BORROWER).isNotEqualTo(left[AMOUNT]);
     }
 
-    @Test
-    @KnownIssue(value = "X18: no cover is kept for an undeclared flag", symptom = ONE_BORROWER)
-    void loansThatHaveGainedAFlagHideNothingByLeaving() throws IOException {
-        assertLateLoansHideNothingByLeaving("");
-    }
-
-    @Test
-    void norDoThoseThatHaveGainedAnOutcome() throws IOException {
-        assertLateLoansHideNothingByLeaving("\"late\"");
-    }
-
-    @Test
-    @KnownIssue(value = "X18: no cover is kept for an undeclared flag", symptom = ONE_BORROWER)
-    void newLoansHideNothingByLosingAFlag() throws IOException {
-        assertNewLoansHideNothingByBeingCured("");
-    }
-
-    @Test
-    void norDoTheyByLosingAnOutcome() throws IOException {
-        assertNewLoansHideNothingByBeingCured("\"late\"");
-    }
-
-    private void assertLateLoansHideNothingByLeaving(String outcomes) throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\"late\""})
+    void loansThatFellLateHideNothingByLeaving(String outcomes) throws IOException {
         open("", outcomes);
-        double before = totalOfTheLate();
+        RowExpr amountOfTheLate = site.column("amount").zip(BinaryOp.MULTIPLY, site.column("late"));
+        double before = total(amountOfTheLate);
         List<Long> fellLate = book.keySet().stream()
                 .filter(key -> book.get(key)[LATE] == 0)
                 .limit(500)
@@ -201,22 +184,49 @@ class SubtractedVersionsTest {
         book.tailMap(9000L).values().removeIf(row -> row[LATE] == 0);
         site.publish(book);
 
-        assertThat(totalOfTheLate() - before).as(ONE_BORROWER).isNotEqualTo(book.get(fellLate.getFirst())[AMOUNT]);
+        assertThat(total(amountOfTheLate) - before)
+                .as(ONE_BORROWER)
+                .isNotEqualTo(book.get(fellLate.getFirst())[AMOUNT]);
     }
 
-    private void assertNewLoansHideNothingByBeingCured(String outcomes) throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\"late\""})
+    void newLoansHideNothingByLosingTheirFlag(String outcomes) throws IOException {
         open("", outcomes);
-        double before = totalOfTheLate();
+        RowExpr amountOfTheLate = site.column("amount").zip(BinaryOp.MULTIPLY, site.column("late"));
+        double before = total(amountOfTheLate);
         add(10_000, 11_000);
         assertThat(site.publish(book)).contains("whole book: serving");
         book.tailMap(10_000L).forEach((key, row) -> row[LATE] = key == 10_000 ? 1 : 0);
         site.publish(book);
 
-        assertThat(totalOfTheLate() - before).as(ONE_BORROWER).isNotEqualTo(book.get(10_000L)[AMOUNT]);
+        assertThat(total(amountOfTheLate) - before).as(ONE_BORROWER).isNotEqualTo(book.get(10_000L)[AMOUNT]);
     }
 
-    private double totalOfTheLate() {
-        return total(site.column("amount").zip(BinaryOp.MULTIPLY, site.column("late")));
+    @Test
+    @KnownIssue(value = "X18: no cover is kept for an undeclared flag", symptom = ONE_BORROWER)
+    void norDoTheyIfAnotherVersionLiesBetween() throws IOException {
+        assertLoansHideNothingByBeingCuredLater("");
+    }
+
+    @Test
+    void norDoThoseThatLoseAnOutcomeLater() throws IOException {
+        assertLoansHideNothingByBeingCuredLater("\"late\"");
+    }
+
+    private void assertLoansHideNothingByBeingCuredLater(String outcomes) throws IOException {
+        open("", outcomes);
+        RowExpr amountOfTheLate = site.column("amount").zip(BinaryOp.MULTIPLY, site.column("late"));
+        double before = total(amountOfTheLate);
+        add(10_000, 11_000);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        add(11_000, 12_000);
+        book.tailMap(11_000L).values().forEach(row -> row[LATE] = 0);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        book.tailMap(10_000L).forEach((key, row) -> row[LATE] = key == 10_000 ? 1 : 0);
+        site.publish(book);
+
+        assertThat(total(amountOfTheLate) - before).as(ONE_BORROWER).isNotEqualTo(book.get(10_000L)[AMOUNT]);
     }
 
     private void open(String segments, String outcomes) throws IOException {
