@@ -1085,4 +1085,5 @@ One entry for each bug, under its id.
 - [7703](7703-what-explain-says-of-wide-jobs.md) What `explain` says of wide jobs
 - [7102](7102-twelve-rolling-months.md) Twelve rolling months
 - [7920](7920-a-second-reading-of-tests-and-sums.md) A second reading of the changed tests, and of sums that are no longer taken
+- [7900](7900-probing-the-new-rules.md) Probing the rules for versions, products and cut-offs
 - [7801](7801-progress-that-is-known.md) Progress only where it is known

@@ -12,6 +12,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.rows.RowExpr;
@@ -89,9 +91,6 @@ class SubtractedVersionsTest {
     }
 
     @Test
-    @KnownIssue(
-            value = "K61: rows that return under new keys with one cell changed count as new",
-            symptom = ONE_BORROWER)
     void loansThatReturnUnderNewKeysWithOneNewCellHideNothingInTheOthers() throws IOException {
         open("", "");
         double before = total(site.column("amount"));
@@ -149,6 +148,85 @@ class SubtractedVersionsTest {
         site.publish(book);
 
         assertThat(total(amountOfTheLate) - before).as(ONE_BORROWER).isNotEqualTo(fellLate.getFirst()[AMOUNT]);
+    }
+
+    @Test
+    @KnownIssue(
+            value = "K61: loans under new keys count as new if only one varied column stays",
+            symptom = ONE_BORROWER)
+    void norDoThoseThatKeepOnlyTheirAmount() throws IOException {
+        open("", "");
+        double before = total(site.column("amount"));
+        double[] left = book.remove(7L);
+        for (long key = 1000; key < 2000; key++) {
+            book.put(key + 20_000, book.remove(key));
+            book.get(key + 20_000)[BALANCE]--;
+            book.get(key + 20_000)[AGE]++;
+        }
+        site.publish(book);
+
+        assertThat(before - total(site.column("amount"))).as(ONE_BORROWER).isNotEqualTo(left[AMOUNT]);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\"late\""})
+    void loansThatFellLateHideNothingByLeaving(String outcomes) throws IOException {
+        open("", outcomes);
+        RowExpr amountOfTheLate = site.column("amount").zip(BinaryOp.MULTIPLY, site.column("late"));
+        double before = total(amountOfTheLate);
+        List<Long> fellLate = book.keySet().stream()
+                .filter(key -> book.get(key)[LATE] == 0)
+                .limit(500)
+                .toList();
+        fellLate.forEach(key -> book.get(key)[LATE] = 1);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        fellLate.stream().skip(1).forEach(book::remove);
+        book.tailMap(9000L).values().removeIf(row -> row[LATE] == 0);
+        site.publish(book);
+
+        assertThat(total(amountOfTheLate) - before)
+                .as(ONE_BORROWER)
+                .isNotEqualTo(book.get(fellLate.getFirst())[AMOUNT]);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\"late\""})
+    void newLoansHideNothingByLosingTheirFlag(String outcomes) throws IOException {
+        open("", outcomes);
+        RowExpr amountOfTheLate = site.column("amount").zip(BinaryOp.MULTIPLY, site.column("late"));
+        double before = total(amountOfTheLate);
+        add(10_000, 11_000);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        book.tailMap(10_000L).forEach((key, row) -> row[LATE] = key == 10_000 ? 1 : 0);
+        site.publish(book);
+
+        assertThat(total(amountOfTheLate) - before).as(ONE_BORROWER).isNotEqualTo(book.get(10_000L)[AMOUNT]);
+    }
+
+    @Test
+    @KnownIssue(value = "X18: no cover is kept for an undeclared flag", symptom = ONE_BORROWER)
+    void norDoTheyIfAnotherVersionLiesBetween() throws IOException {
+        assertLoansHideNothingByBeingCuredLater("");
+    }
+
+    @Test
+    void norDoThoseThatLoseAnOutcomeLater() throws IOException {
+        assertLoansHideNothingByBeingCuredLater("\"late\"");
+    }
+
+    private void assertLoansHideNothingByBeingCuredLater(String outcomes) throws IOException {
+        open("", outcomes);
+        RowExpr amountOfTheLate = site.column("amount").zip(BinaryOp.MULTIPLY, site.column("late"));
+        double before = total(amountOfTheLate);
+        add(10_000, 11_000);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        add(11_000, 12_000);
+        book.tailMap(11_000L).values().forEach(row -> row[LATE] = 0);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        book.tailMap(10_000L).forEach((key, row) -> row[LATE] = key == 10_000 ? 1 : 0);
+        site.publish(book);
+
+        assertThat(total(amountOfTheLate) - before).as(ONE_BORROWER).isNotEqualTo(book.get(10_000L)[AMOUNT]);
     }
 
     private void open(String segments, String outcomes) throws IOException {
