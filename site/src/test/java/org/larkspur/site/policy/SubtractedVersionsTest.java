@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Random;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,7 +30,7 @@ class SubtractedVersionsTest {
     private static final String ONE_BORROWER = "what two versions' answers leave";
 
     private final Random random = new Random(79);
-    private final SortedMap<Long, double[]> book = new TreeMap<>();
+    private final NavigableMap<Long, double[]> book = new TreeMap<>();
     private GuardedSite site;
 
     @TempDir
@@ -214,8 +214,8 @@ class SubtractedVersionsTest {
                     random.nextInt(20_000, 90_000),
                     random.nextInt(1000, 20_000),
                     random.nextInt(18, 70),
-                    random.nextInt(4) / 3,
-                    random.nextInt(4) / 3
+                    random.nextInt(4) == 3 ? 1 : 0,
+                    random.nextInt(4) == 3 ? 1 : 0
                 }));
     }
 
