@@ -203,6 +203,32 @@ class SubtractedVersionsTest {
         assertThat(total(amountOfTheLate) - before).as(ONE_BORROWER).isNotEqualTo(book.get(10_000L)[AMOUNT]);
     }
 
+    @Test
+    @KnownIssue(value = "X18: no cover is kept for an undeclared flag", symptom = ONE_BORROWER)
+    void norDoTheyIfAnotherVersionLiesBetween() throws IOException {
+        assertLoansHideNothingByBeingCuredLater("");
+    }
+
+    @Test
+    void norDoThoseThatLoseAnOutcomeLater() throws IOException {
+        assertLoansHideNothingByBeingCuredLater("\"late\"");
+    }
+
+    private void assertLoansHideNothingByBeingCuredLater(String outcomes) throws IOException {
+        open("", outcomes);
+        RowExpr amountOfTheLate = site.column("amount").zip(BinaryOp.MULTIPLY, site.column("late"));
+        double before = total(amountOfTheLate);
+        add(10_000, 11_000);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        add(11_000, 12_000);
+        book.tailMap(11_000L).values().forEach(row -> row[LATE] = 0);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        book.tailMap(10_000L).forEach((key, row) -> row[LATE] = key == 10_000 ? 1 : 0);
+        site.publish(book);
+
+        assertThat(total(amountOfTheLate) - before).as(ONE_BORROWER).isNotEqualTo(book.get(10_000L)[AMOUNT]);
+    }
+
     private void open(String segments, String outcomes) throws IOException {
         add(0, 10_000);
         site = new GuardedSite(root, 50, segments, outcomes, COLUMNS, book);
