@@ -1080,3 +1080,4 @@ One entry for each bug, under its id.
 - [7701](7701-answers-are-added-as-they-arrive.md) Answers are added as they arrive
 - [7702](7702-short-jobs-go-first.md) Short jobs go first
 - [7703](7703-what-explain-says-of-wide-jobs.md) What `explain` says of wide jobs
+- [7950](7950-honest-work-after-the-new-rules.md) Does honest work still pass?

@@ -177,7 +177,7 @@ def _of_role(role: str, variable: Variable, problem: str, where: str | None) -> 
             scarce, cohort = variable.classes[problem == "has a few events"], f" where {where}" if where else ""
             return TooFewRows(
                 f"some lender has only a few rows in which {name} is {scarce!r}{cohort}",
-                "Each lender needs 50 of each class, or none. Widen `where`, or use fewer folds.",
+                "Each lender needs 50 of each class, or none, in every segment of the columns that `where` tests. Widen it, or use fewer folds.",
             )
     return None
 

@@ -37,15 +37,18 @@ def monitor(model: "LinearModel", X: str, y: str, *, baseline: str | None, by: s
     model._require_fit()
     arguments = model, X, y, baseline, by, where, bins
     if getattr(model.client, "_able", False):
-        with suppress(*REFUSALS):
-            return _monitored(*arguments, must_answer=True)
-    return _monitored(*arguments, must_answer=False)
+        # An index that no choice of lenders allows must not cost the rates and the AUC.
+        for needed in ("default_rate", "auc", "psi"), ("default_rate", "auc"):
+            with suppress(*REFUSALS):
+                return _monitored(*arguments, needed)
+    return _monitored(*arguments, ())
 
 
 @restarting
 def _monitored(
-    model: "LinearModel", X: str, y: str, baseline: str | None, by: str, where: str | None, bins: Bins, must_answer: bool
+    model: "LinearModel", X: str, y: str, baseline: str | None, by: str, where: str | None, bins: Bins, needed: tuple[str, ...]
 ) -> Any:
+    """Too few rows for a figure whose name starts with one of `needed` fail the call, so that `where_able` leaves lenders out."""
     snapshot = model._snapshot()
     if rows_of(Call(snapshot, X, baseline)) == 0:
         raise ValueError(f"no row of '{X}' is in the baseline, {baseline}")
@@ -66,7 +69,7 @@ def _monitored(
             return work(call)
         except REFUSALS as refusal:
             # Leaving lenders out does not mend the others.
-            if must_answer and isinstance(refusal, errors.TooFewRows):
+            if name.startswith(needed) and isinstance(refusal, errors.TooFewRows):
                 raise
             return {f"reason {name}": f"{name}: {refusal.message}"}
 

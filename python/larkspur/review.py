@@ -91,7 +91,7 @@ class _Curve:
         if len(bands.upper) < 2:
             raise errors.TooFewRows(
                 "some lender has too few rows of each class to count them on both sides of any cut-off",
-                "Widen `where`, or leave out such lenders with consortium.where_able().",
+                "Widen `where`, leave out `by`, or leave out small lenders. After a publication only the rows that changed may count.",
             )
         slack = unpacked(result["counts 0"])[0, -1] if is_counted else math.nan
         amounts = {"expected_loss": np.cumsum(bands.counts * bands.scores)}
