@@ -1087,3 +1087,4 @@ One entry for each bug, under its id.
 - [7920](7920-a-second-reading-of-tests-and-sums.md) A second reading of the changed tests, and of sums that are no longer taken
 - [7900](7900-probing-the-new-rules.md) Probing the rules for versions, products and cut-offs
 - [7801](7801-progress-that-is-known.md) Progress only where it is known
+- [7950](7950-honest-work-after-the-new-rules.md) Does honest work still pass?
