@@ -19,6 +19,9 @@
     <module>protocol</module>
     <module>gate</module>
     <module>ingest</module>
+    <module>site-store</module>
+    <module>site-scan</module>
+    <module>site-policy</module>
     <module>site</module>
     <module>site-masked</module>
     <module>site-spark</module>
@@ -77,6 +80,21 @@
       <dependency>
         <groupId>org.larkspur</groupId>
         <artifactId>larkspur-ingest</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.larkspur</groupId>
+        <artifactId>larkspur-site-store</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.larkspur</groupId>
+        <artifactId>larkspur-site-scan</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.larkspur</groupId>
+        <artifactId>larkspur-site-policy</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

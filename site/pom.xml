@@ -9,7 +9,7 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>larkspur-site</artifactId>
-  <description>Store, scan, memory, gateway and boundary log</description>
+  <description>A site's process: its gateway and its boundary log, and the tests of all its modules</description>
 
   <properties>
     <!-- The tests get a JVM for every eight cores, since the rest of the build waits for them. -->
@@ -36,6 +36,18 @@
     <dependency>
       <groupId>org.larkspur</groupId>
       <artifactId>larkspur-ingest</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-site-store</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-site-scan</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-site-policy</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

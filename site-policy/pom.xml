@@ -1,0 +1,44 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 http://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.larkspur</groupId>
+    <artifactId>larkspur</artifactId>
+    <version>0.4.0</version>
+  </parent>
+  <artifactId>larkspur-site-policy</artifactId>
+  <description>An owner's policy, and the checks that come before a sum</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-algebra</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-gate</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-site-store</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-site-scan</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>
