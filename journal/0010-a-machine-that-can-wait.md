@@ -1,5 +1,7 @@
 # The script runs on a machine that can wait
 
+Component: language. Status: record.
+
 **Problem.** A DML script has loops, functions and shapes that depend on the data, so it has no single DAG to
 plan. An interpreter that waits for each aggregate makes a round trip for each. And 200 jobs with their twins
 should not each hold a thread.

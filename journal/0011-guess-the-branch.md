@@ -1,5 +1,7 @@
 # Guess the branch
 
+Component: language. Status: current.
+
 **Problem.** `w = w - a * gradient(w); if (abs(loss(w) - old) < tol) done = TRUE` needs the loss before it may ask
 for the next gradient, though both are functions of the same `w`. That is two round trips an iteration, and two
 passes. A line search is the same.

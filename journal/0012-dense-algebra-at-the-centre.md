@@ -1,5 +1,7 @@
 # Dense algebra at the centre
 
+Component: language. Status: current.
+
 **Problem.** The burst has 40 eigendecompositions of up to 400 by 400, and tens of thousands of products of such a matrix with
 a vector. The twins repeat them, on cores that the sites need.
 

@@ -1,5 +1,7 @@
 # What SystemDS really does
 
+Component: language. Status: current.
+
 **Problem.** DML has no specification that settles its corners, and a wrong guess is a silently wrong answer.
 
 **Method.** Small expressions were run in SystemDS 3.3.0 on Java 17: about 60 before the interpreter was written,

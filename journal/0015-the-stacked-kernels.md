@@ -1,5 +1,7 @@
 # The stacked kernels
 
+Component: scan. Status: current.
+
 **Problem.** `0002` timed 80 jobs on all rows, on heap arrays. The burst has about 55 jobs on board, in 20
 cohorts of which half have one job, and its rows are in mapped files.
 

@@ -1,5 +1,7 @@
 # Jobs stack on the raw rows
 
+Component: scan. Status: current.
+
 **Problem.** No two jobs have the same X. Each picks its own columns, many standardize them, and some add an
 intercept or engineered features. Building each job's X for each tile is a scalar gather of 400 cells a row, and leaves
 nothing to stack. Only the design below was built, so there is no measured rival.

@@ -1,5 +1,7 @@
 # The gate proves most cells without looking at their terms
 
+Component: disclosure. Status: current.
+
 **Problem.** Rules 3 to 5 ask of every cell how many terms are not zero, how large the two largest are, and whether
 nearly all are equal. A gradient has 400 cells and two flops a term. The gate may cost a tenth.
 

@@ -1,5 +1,7 @@
 # Where the rules needed reading
 
+Component: disclosure. Status: current.
+
 `0004` leaves some cases open. This is how the gate settles them.
 
 - **Nearly constant** means that a majority of the cohort's rows share a value and 1 to 49 do not. Without the

@@ -1,5 +1,7 @@
 # Who rides, and how fast the circle turns
 
+Component: scan. Status: superseded in part by [0240](0240-passes-that-pace-themselves.md).
+
 *Superseded in part by [0240](0240-passes-that-pace-themselves.md): jobs of unlike cost have separate scans, and a site paces them.*
 
 **Decision.** A thread takes the next block of 1,024 rows together with everyone on board. A rider boards at any block.

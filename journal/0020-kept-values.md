@@ -1,5 +1,7 @@
 # Kept values are pages that may be missing
 
+Component: store. Status: current.
+
 **Problem.** 200 jobs that each carry a vector need 4 MB apiece at the largest lender, and twice that during a step,
 against 64 MiB.
 

@@ -1,5 +1,7 @@
 # A third more from the scan
 
+Component: scan. Status: current.
+
 **Problem.** In the first full burst the lenders took 4,764 processor seconds. `0015` had tuned for the wrong mix: the
 burst's cohorts hold 78% of the rows on average, not 50%, and its jobs use 300 to 360 neighbouring columns of 400.
 `ScanBenchmark` now does the same. It counts 4 flops for each of the 400 cells of a cohort's row, as the pooled batch does.

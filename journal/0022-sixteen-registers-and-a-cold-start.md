@@ -1,5 +1,7 @@
 # Sixteen registers, a small cache and a cold start
 
+Component: scan. Status: current.
+
 **Problem.** On an AMD EPYC with AVX2 and 512 KiB of second-level cache, the lenders made about 5 GFLOP a processor
 second, against OpenBLAS's 17. All figures below are from the AVX-512 machine with `-XX:UseAVX=2`, under other load.
 They show what the registers do, and nothing of the cache.

@@ -1,5 +1,7 @@
 # One small register block builds X'X
 
+Component: scan. Status: current.
+
 **Problem.** The burst asks for 20 cohorts' tables, 11 times the rows in all, at 161,000 flops a row.
 The share-nothing mix asks for 120. The kernel must be near OpenBLAS, on AVX2 as well.
 

@@ -1,5 +1,7 @@
 # Judging 80,000 cells for a fraction of summing them
 
+Component: disclosure. Status: current.
+
 **Problem.** Rules 3, 4 and 5 hold for each cell of a table of moments. Tallying every term of every cell (count, mass, two
 largest, unequal pairs) takes 48 µs a row even in vectors, against 2 to 3.6 µs for the table itself (`GramBenchmark`).
 

@@ -1,5 +1,7 @@
 # Pivots that tell nothing
 
+Component: accuracy. Status: current.
+
 **Problem.** Centring by algebra lost 3e-4 on a column with mean 1e6 and deviation 1 (`0003`). A value near the mean must
 come off each cell before it is multiplied. The mean is not known until the pass is over, and the pivot leaves the site.
 

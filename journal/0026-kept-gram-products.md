@@ -1,5 +1,7 @@
 # A product with a kept table, judged without a pass
 
+Component: scan. Status: current.
+
 **Problem.** With a rare pair of categories X'X may not leave, so CG multiplies with it at the sites. The gate must judge
 `t(X) %*% (X %*% p)` by its real terms: with p a unit vector the answer is the rare cell itself. But a pass for the gate
 would undo the gain.

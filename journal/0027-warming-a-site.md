@@ -1,5 +1,7 @@
 # A site warms up on made-up rows
 
+Component: scan. Status: current.
+
 **Problem.** A site's first 20 tables took twice the CPU of its next 20. In the burst every site is on its first.
 
 **Measured.** A fresh JVM, 60,000 rows by 400, X'X and X'y for 20 cohorts, three scan threads. CPU seconds, one run each,

@@ -1,5 +1,7 @@
 # A site's store can be lost at any time
 
+Component: store. Status: superseded in part by [1420](1420-the-archive-holds-tables.md).
+
 **Problem.** A site may come back with an empty, old or corrupt disk. It must then serve the newest version,
 and if it can the older ones that jobs have pinned. It cannot tell from its own disk that the disk is old.
 

@@ -1,5 +1,7 @@
 # Importing files larger than memory
 
+Component: import. Status: current.
+
 **Problem.** A file may be larger than memory, in any key order, or broken. A site's memory is capped, and is
 read from outside.
 

@@ -1,5 +1,7 @@
 # Two copies on disk before each release
 
+Component: operations. Status: current.
+
 **Problem.** Every release needs a line on disk first, in two copies, at about 500 lines a second for each site.
 Readers may open the files at any time, so they can hold only whole lines. That rules out preallocation.
 

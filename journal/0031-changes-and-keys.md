@@ -1,5 +1,7 @@
 # Counting changed rows, and speaking of keys
 
+Component: disclosure. Status: current.
+
 **Problem.** Rule 7 of `0004`: a version differs from the one before in no rows or at least 50. Otherwise the
 same sum, taken before and after, gives those rows away.
 

@@ -1,5 +1,7 @@
 # Two links to each site, with wide windows
 
+Component: jobs. Status: current.
+
 **Problem.** A table of moments is 0.64 MB and an iteration is 3 KB. A burst sends 20 tables from each of 14 lenders
 while 80 jobs iterate, all into one coordinator's 1 Gbps.
 

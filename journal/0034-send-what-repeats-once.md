@@ -1,5 +1,7 @@
 # What an iteration repeats is sent once
 
+Component: jobs. Status: current.
+
 **Problem.** A step is self-contained, so that a restarted site can serve it. But only the weights are new in each
 iteration. The selection of columns, the means, the deviations and the filters come again. The burst has 337,000
 steps: at 10 KB each that is 27 s of the coordinator's 1 Gbps.

@@ -1,5 +1,7 @@
 # When a site counts as unreachable
 
+Component: jobs. Status: current.
+
 **Problem.** Jobs fail after 120 s of outage, not before, and within 10 s. A cut link does not close. The coordinator
 may be the one that was paused, cut off or restarted.
 

@@ -1,5 +1,7 @@
 # Retries, leases and stale announcements
 
+Component: jobs. Status: current.
+
 These choices were made by reasoning and are held by tests. None was timed against its alternative.
 
 **One site's restart must not make the others replay.** The open step goes to all its sites again under a new try. But

@@ -1,5 +1,7 @@
 # A coordinator whose disk went back in time
 
+Component: ledger. Status: current.
+
 **Problem.** Raft assumes that a node remembers what it acknowledged. Let a result be on two of three disks.
 One is emptied, or restored from last night, and the other goes down. The two that are left are a majority,
 elect a leader, and the result is gone. No node can tell from its own disk that the disk is old.

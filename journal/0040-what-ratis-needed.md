@@ -1,5 +1,7 @@
 # Ratis keeps the log and the elections, but not the wire
 
+Component: ledger. Status: current.
+
 **Problem.** The plan was Ratis as it comes, over its gRPC transport. Reading its source showed four things.
 
 1. Every vote and append has to pass the rules of `0039`, in both directions. There is no hook for a node's

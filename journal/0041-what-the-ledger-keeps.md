@@ -1,5 +1,7 @@
 # What the ledger keeps, and whom to believe
 
+Component: ledger. Status: superseded in part by [1545](1545-the-ledger-in-a-database.md).
+
 **Problem.** Results run from 3 KB to 64 MiB. They must outlive the log without living on the heap. And a
 coordinator that has been deposed, and does not know it yet, must not say that a job is missing or still running.
 These choices were reasoned, not raced against each other.

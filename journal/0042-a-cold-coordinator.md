@@ -1,5 +1,7 @@
 # A cold coordinator is slow to accept a burst
 
+Component: scan. Status: current.
+
 **Problem.** A submission is planned before it is accepted. Three bursts of 200 at a fresh coordinator took 7.4,
 3.4 and 2.3 s until the last 202. In the first, planning took 14 CPU seconds, TLS and HTTP 5.6, and the ledger's
 threads about 1. The first guess had been the syncs.

@@ -1,5 +1,7 @@
 # Limits at the API
 
+Component: jobs. Status: current.
+
 **Problem.** One analyst must not be able to take a coordinator down, or keep the others waiting. These numbers
 are judgements, set well above the target of 200 analysts. They were not tuned.
 

@@ -1,5 +1,7 @@
 # The local WAN is a proxy of our own
 
+Component: benchmark. Status: superseded in part by [0300](0300-what-could-be-deleted.md).
+
 *Superseded in part by [0300](0300-what-could-be-deleted.md): the proxy now uses blocking sockets, not a selector.*
 
 **Problem.** The stand-in needs 80 ms and 1 Gbps on every site's link, and one 1 Gbps cap on each coordinator. Fault tests

@@ -1,5 +1,7 @@
 # Twenty JVMs on one machine
 
+Component: benchmark. Status: current.
+
 **Problem.** A site may use its budget and 1 GiB more. The demo must fit in 8 GB. A JVM left to itself takes a quarter of
 the machine's memory as its limit, and sizes its collector and compiler for all the cores, in every process.
 

@@ -1,5 +1,7 @@
 # Builds that never change, and no supervisor
 
+Component: operations. Status: current.
+
 **Problem.** `bin/larkspur` builds what is stale. A JVM opens classes lazily, so overwriting a jar breaks a running node
 minutes later. And tests kill, pause and wipe nodes behind the cluster's back, so nothing may depend on remembering them.
 

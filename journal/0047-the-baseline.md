@@ -1,5 +1,7 @@
 # The baseline
 
+Component: benchmark. Status: record.
+
 **Problem.** A gain needs a fixed point to be measured from. Ours is `eba2b3b`, tagged `baseline`.
 
 **Its first full run** was the stand-in: 2,100,000 rows, 200 jobs, 300 iterations. No job failed, no answer was wrong

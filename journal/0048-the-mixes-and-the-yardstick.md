@@ -1,5 +1,7 @@
 # The frozen mixes, and how the yardstick is kept honest
 
+Component: benchmark. Status: superseded in part by [6000](6000-a-harder-yardstick.md).
+
 **Problem.** `0001` names the job and the yardstick, and leaves choices open that move the number. They have to be
 made once, before any tuning.
 

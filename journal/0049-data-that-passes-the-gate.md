@@ -1,5 +1,7 @@
 # Synthetic loans that pass the gate at every size
 
+Component: benchmark. Status: current.
+
 **Problem.** One generator serves the stand-in, the demo and the tests. The smallest lender has 21,000 rows in the
 first and 1,000 in the last, and the rules of `0004` count rows at each site.
 

@@ -1,5 +1,7 @@
 # How promise 1 is tested
 
+Component: accuracy. Status: current.
+
 **Problem.** A test of accuracy needs an answer that owes nothing to Larkspur, and a way to tell a hard job from a
 wrong result.
 

@@ -1,5 +1,7 @@
 # The planner rehearses the script
 
+Component: planner. Status: current.
+
 **Problem.** A plan depends on how often each aggregate runs, and on which aggregates can share an X'X. Scripts hide
 both behind variables, functions, loops and `Xt = t(X)`. `0006` suggests dynamic programming over a static graph.
 

@@ -1,5 +1,7 @@
 # A carried vector is fused away if it can be, and kept if not
 
+Component: planner. Status: superseded in part by [0220](0220-the-plan-is-a-graph.md).
+
 *Superseded in part by [0220](0220-the-plan-is-a-graph.md): the choice is now made for each vector.*
 
 **Problem.** `score = score - step * (X %*% gradient)` makes a recipe one product longer in every iteration. A fifth of

@@ -1,5 +1,7 @@
 # The twin of a loop that scans runs at the smallest sites
 
+Component: accuracy. Status: superseded by [0210](0210-no-sample-of-sites.md).
+
 *Superseded by [0210](0210-no-sample-of-sites.md): the perturbed run is evaluated at every site.*
 
 **Problem.** `0003` chose to measure each job's sensitivity with a twin. For a loop that scans, the twin doubles the

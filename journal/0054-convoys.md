@@ -1,5 +1,7 @@
 # Iterating jobs travel in two convoys
 
+Component: scan. Status: superseded by [0240](0240-passes-that-pace-themselves.md).
+
 *Superseded by [0240](0240-passes-that-pace-themselves.md): each site paces its own passes, and there are no convoys.*
 
 **Problem.** With 80 iterations, the largest lender made about 160 laps and the average lender 330. A circular scan never

@@ -1,5 +1,7 @@
 # The chosen plan against the forced ones
 
+Component: planner. Status: current.
+
 **Problem.** `0051` compares estimates with estimates. The goal is in seconds: on at least 10 pairs of script and links
 the chosen plan is within 1.25 times the best forced one, and each alternative wins somewhere.
 

@@ -1,5 +1,7 @@
 # A hostile reader
 
+Component: disclosure. Status: current.
+
 **Problem.** The gate's tests were written by someone who knew the gate. They could not show what it had not thought of.
 
 **Method.** 181 scripts were written from `0004` and the specification of the interfaces alone, with no Java read, against 5,000 made-up rows

@@ -1,5 +1,7 @@
 # Approving a script without reading it at the site
 
+Component: disclosure. Status: current.
+
 **Problem.** A site that checks only a script's hash takes the coordinator's word that the fragments belong to it. But
 `site` may not depend on `language` or `planner`, and could not run the script anyway: it never sees the other sites' sums.
 

@@ -1,5 +1,7 @@
 # The masked product on the stand-in
 
+Component: joins. Status: record.
+
 **Problem.** `0005` allows a first joined job 1.5 times the wire time of its masked bytes. Three parties must each do 3.4e10
 multiplications modulo 2^128 in those 108 s, and every megabyte must be on disk in the boundary log before it goes.
 

@@ -1,5 +1,7 @@
 # Certifying cells that no site holds
 
+Component: joins. Status: current.
+
 **Problem.** A cell of X'Z must rest on 50 rows, and its two largest terms must stay under 90% of its mass. The gate
 judges a cell by its terms. Here nobody has them.
 

@@ -1,5 +1,7 @@
 # What the dealer may see
 
+Component: joins. Status: current.
+
 **Problem.** In the textbook product the dealer hands out masks and leaves. Ours also receives the result, steers the
 sites, and is not trusted by them. Each point below was found by asking what it could do with that. None was timed.
 

@@ -1,5 +1,7 @@
 # A checker that knows only the promises
 
+Component: testing. Status: current.
+
 **Problem.** Tests written beside the engine share its assumptions. The promises need a judge who has none of them.
 
 **Decision.** `verification/promises` was written from the specification of the interfaces and the documents, and committed (`0b5385f`) before

@@ -1,5 +1,7 @@
 # Two breaks that the checker missed at first
 
+Component: testing. Status: current.
+
 **Problem.** A checker that has never failed proves nothing. Seven patches each take a safeguard out of a copy of the
 engine. Flags in the engine would be quicker, but they would be a way to switch a promise off. Five were caught at once.
 

@@ -1,5 +1,7 @@
 # Estimators that pass the accuracy check
 
+Component: library. Status: current.
+
 **Problem.** An analyst who calls `Ridge().fit(...)` did not write the script, and cannot mend it when the accuracy check
 refuses it. Real columns are badly scaled: a timestamp near 1.7e9 sits beside a daily rate near 2e-4.
 

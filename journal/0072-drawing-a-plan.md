@@ -1,5 +1,7 @@
 # Drawing a plan
 
+Component: planner. Status: current.
+
 **Problem.** The console must show where each operator runs and what crosses the WAN. The plan's listing could not be
 drawn. Central operators had no inputs, nothing said which central value went to the sites, and each `for` added three
 operators for its hidden counter.

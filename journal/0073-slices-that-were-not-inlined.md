@@ -1,5 +1,7 @@
 # Slices that were not inlined
 
+Component: scan. Status: current.
+
 **Problem.** The first burst on separate machines (2.1 million rows, Zen 5) had a p99 of 213 s, and the largest lender
 was 73% idle. A lender with two thirds of its rows had used twice its CPU. On one machine this had been invisible,
 since all sites share the cores.

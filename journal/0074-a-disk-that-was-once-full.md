@@ -1,5 +1,7 @@
 # A disk that was once full
 
+Component: ledger. Status: current.
+
 **Problem.** Under load, we filled all three coordinators' disks for 25 s. Two failed to write a result, and Ratis
 stopped their servers, as it should. A minute after there was room again, both still said `stopped`. Their processes
 lived on, so no service manager would have restarted them, and accepted jobs would never have ended.

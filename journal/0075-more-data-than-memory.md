@@ -1,5 +1,7 @@
 # More data than memory
 
+Component: store. Status: current.
+
 **The guess.** A mapped table that does not fit in memory would leave the cores waiting for the disk, so the scan would
 need to read ahead.
 

@@ -1,5 +1,7 @@
 # A shared pass is not a short one
 
+Component: scan. Status: current.
+
 **Problem.** In the burst at 21 million rows, 74 CG jobs ended within about 250 s. Six took 54 to 56 round trips and
 about 1,000 s, and outlasted every logistic job by four minutes.
 

@@ -1,5 +1,7 @@
 # A seed that replays
 
+Component: testing. Status: current.
+
 **Problem.** `RandomFaultsTest` runs the real hub and gateways on a fake clock, but its seed fixes only the faults. The
 jobs are ordinary threads, and they ask hand-made questions. A failure there might never come again.
 

@@ -1,5 +1,7 @@
 # A second reader of the masked product and the planner
 
+Component: joins. Status: record.
+
 **Problem.** Each was written by one person and read by no other. Both can fail silently.
 
 **Method.** The code was read as a hostile dealer, a curious peer and a careless analyst would. Each fault below was shown

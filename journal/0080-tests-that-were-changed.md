@@ -1,5 +1,7 @@
 # Tests that their authors changed
 
+Component: testing. Status: current.
+
 A test that is changed must stay as strict, in the judgement of someone who did not change it.
 
 | Change | Verdict |

@@ -1,5 +1,7 @@
 # What a tile costs besides its arithmetic
 
+Component: scan. Status: current.
+
 **Problem.** At the largest lender the two product kernels had half of the profile, and the copy an eighth. A third was
 spread over the code between them. Its samples sat on loads of object headers, at about 40 ns each: a tile had pushed every
 rider's objects out of the cache.

@@ -1,5 +1,7 @@
 # Why a fifth of the cores were idle
 
+Component: scan. Status: superseded in part by [0240](0240-passes-that-pace-themselves.md).
+
 *Superseded in part by [0240](0240-passes-that-pace-themselves.md): there are no convoys.*
 
 **Problem.** In the burst's steady state the cores were 70 to 80% busy (`0054`). The sites' boundary logs show when each site

@@ -1,5 +1,7 @@
 # The compiler was a quarter of the start
 
+Component: scan. Status: current.
+
 **Problem.** The burst's first 23 s build tables whose arithmetic is 3 s of the machine. We sampled every process with `perf`,
 on 8 cores, with 525,000 rows and 40 iterations. The lenders used 693 CPU seconds, and 236 of those were their compilers'.
 One site's flight recording showed why. A site has one optimizing thread, and it spent 1 to 3 s of wall time on single callers,

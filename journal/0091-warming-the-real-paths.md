@@ -1,5 +1,7 @@
 # Warm the real paths, and do less at the door
 
+Component: scan. Status: current.
+
 **Problem.** In the model of `0090`, the last of 200 jobs was accepted after 15 to 35 s, and the coordinators used 100 to 177
 CPU seconds for a burst of 40 iterations. Sites went on compiling throughout, although they had warmed up.
 

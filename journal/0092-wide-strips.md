@@ -1,5 +1,7 @@
 # Wide strips, and a block for sixteen registers
 
+Component: scan. Status: current.
+
 **Problem.** In the burst, packing rows for X'X cost half as much as multiplying them. Until `c76faca` a panel was cut into strips one vector wide,
 so each row was written to 51 places, or 102 with AVX2. With 18 cohorts taking turns, none of those was in the cache.
 

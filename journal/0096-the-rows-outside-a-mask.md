@@ -1,5 +1,7 @@
 # The rows outside a mask must be finite
 
+Component: accuracy. Status: current.
+
 **Problem.** `PushFilter` turns `t(X * m) %*% r` into a sum over the rows of `m`. But zero times NaN is NaN (`0079`). So is
 `m * log(x)` where `x` is negative, and `m * exp(z)` where `z` overflows. Of the 23 scripts with masks in
 `verification/accuracy/edges.py`, 15 were returned wrong on a real cluster.

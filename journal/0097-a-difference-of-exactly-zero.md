@@ -1,5 +1,7 @@
 # A difference of exactly zero
 
+Component: accuracy. Status: current.
+
 **Problem.** `mean(v ^ 2) - mean(v) ^ 2` at an offset of 9e9 is 0 or a multiple of 16,384, where it should be 1. When the
 script and its twins all got 0, it was returned (`0050`). And two sums that round to the same double got the same noise,
 since noise is a hash of the value, so their difference was 0 in every twin. `CancellationTest` failed on both.

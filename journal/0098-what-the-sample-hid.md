@@ -1,5 +1,7 @@
 # What the smallest sites hid from the twin
 
+Component: accuracy. Status: superseded by [0210](0210-no-sample-of-sites.md).
+
 *Superseded by [0210](0210-no-sample-of-sites.md): the perturbed run is evaluated at every site.*
 
 **Problem.** `0053` named a blind spot of the sampled twin, and `0079` another. Three scripts were written to use them

@@ -1,5 +1,7 @@
 # The edges of arithmetic
 
+Component: accuracy. Status: current.
+
 **Problem.** A twin disturbs sums. It cannot see a rewrite that rounds a *row* otherwise than the script does, since it gets the
 same rewrite. The sweep and the random scripts use smooth data, and had no ties.
 

@@ -1,5 +1,7 @@
 # The suites again, and the sweep with the full twin
 
+Component: accuracy. Status: superseded in part by [0210](0210-no-sample-of-sites.md).
+
 *Superseded in part by [0210](0210-no-sample-of-sites.md): the sample of sites, which this entry keeps, is gone.*
 
 **Problem.** `0053` chose the sampled twin on the burst, and never ran the sweep with the full one. And `0096` to `0099`

@@ -1,5 +1,7 @@
 # What a site tells unasked
 
+Component: disclosure. Status: current.
+
 **Problem.** A site announced the row count of a dataset with 20 rows, which breaks rule 3. It also answered
 `sum(X[, 1] > 100)` on those rows, since a zero has no contributors. And it announced the columns, count and mean key of
 datasets that its policy lets nobody read.

@@ -1,5 +1,7 @@
 # Closing what the readers left open
 
+Component: disclosure. Status: current.
+
 **Problem.** `0079` and `0080` ended with open findings. Then 67 more hostile scripts were written, this time by someone who
 had read the gate, and run on a cluster.
 

@@ -1,5 +1,7 @@
 # A site's whole range, and a product over rows
 
+Component: disclosure. Status: current.
+
 **Problem.** `0004` allows a slice that is a site's whole range, as for one lender's model, or for leaving one lender out.
 It was refused, since a fragment has no notion of position. `prod` over rows was unsupported.
 

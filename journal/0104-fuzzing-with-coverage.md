@@ -1,5 +1,7 @@
 # Fuzzing with coverage
 
+Component: disclosure. Status: current.
+
 **Problem.** The parser and the decoder were fuzzed only by seeded mutation, and nothing that was decoded was ever evaluated.
 So no fuzzer could have found an unlawful release.
 

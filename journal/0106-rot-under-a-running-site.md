@@ -1,5 +1,7 @@
 # No result rests on a block that has rotted
 
+Component: ledger. Status: superseded by [0191](0191-check-every-read.md).
+
 *Superseded by [0191](0191-check-every-read.md): each block is checked before it is used.*
 
 **Problem.** A site checks every block when it starts (`0028`). A bit that flipped later was served until the scrub came

@@ -1,5 +1,7 @@
 # A machine that is restored whole, and a result that rots
 
+Component: ledger. Status: current.
+
 **Problem.** `0039` keeps a mark off the disk. A virtual machine that is restored brings back both, they agree, and the
 node can help to elect a leader that lacks a result. And `0041` never mended a damaged result.
 

@@ -1,5 +1,7 @@
 # One account for the heap
 
+Component: jobs. Status: current.
+
 **Problem.** Each part of a site had a limit of its own: riders 128 and 256 MiB, builds 160, cached tables 144, steps 256,
 masked products 256, unsent replies 96. That is 1,296 MiB, on a heap of 600 beside the row budget. A step was charged for
 its size on the wire, and nothing for its results. At the coordinator each of 1,000 jobs could hold 256 MiB in each of its

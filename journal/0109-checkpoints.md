@@ -1,5 +1,7 @@
 # Long chains are replayed in stages
 
+Component: jobs. Status: current.
+
 **Problem.** A site that has lost a carried value is sent its whole recipe (`0052`). A job may make 20,000 round trips,
 and a step may weigh 32 MiB. With 400 columns that is 10,000 iterations of a vector, or 650 of a value 16 columns wide.
 After that a restart of a site failed the job, where it may only cost time.

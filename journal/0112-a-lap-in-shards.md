@@ -1,5 +1,7 @@
 # A lap in shards
 
+Component: workers. Status: current.
+
 **Problem.** The gate must judge a site's total. Sixty rows that lie on three workers are enough, and two spikes on two
 workers still dominate. So no worker may judge, and all that the gate looks at must add up.
 

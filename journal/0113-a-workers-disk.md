@@ -1,5 +1,7 @@
 # A worker's disk is a cache
 
+Component: workers. Status: current.
+
 **Problem.** Workers need blocks on their own disks, and any of them may come back with an old, torn or empty one.
 
 **Decision.** The gateway keeps the master copy. A worker has a sparse file for each table, named by the table's SHA-256, with

@@ -1,5 +1,7 @@
 # To Spark, a location is only a preference
 
+Component: workers. Status: current.
+
 **The first design** (`c1c80f9`) gave each task its worker's executor as first choice and its neighbour's host as second, and set
 `spark.locality.wait` to zero so that a retry would not wait. It passed every test on one machine, and ran well on 1, 2 and 4
 machines, though the 4 fetched 0.9 GB that they should not have needed.

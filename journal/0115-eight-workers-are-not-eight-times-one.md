@@ -1,5 +1,7 @@
 # Eight workers are not eight times one
 
+Component: workers. Status: current.
+
 **The target** was 75% parallel efficiency at 8 workers. We measured 55% to 63% (`docs/scale.md`).
 
 **The guess** was that Spark's own cost would decide it. It does not: one worker was as fast as no Spark (137.7 s against

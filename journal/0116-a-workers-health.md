@@ -1,5 +1,7 @@
 # What a worker tells its operator
 
+Component: workers. Status: current.
+
 **Problem.** Every node should have health and Prometheus endpoints. Spark's master and workers had neither.
 
 **Decision.** They serve the site's own `OperatorPages`, on loopback unless configured otherwise. Spark's web pages stay off, and

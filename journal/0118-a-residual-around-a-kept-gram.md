@@ -1,5 +1,7 @@
 # A residual around an X'X that stays at the sites
 
+Component: planner. Status: current.
+
 **Problem.** `KeepGramAtSites` knew only `t(X) %*% (w * (X %*% p))`. A loop on `t(X) %*% (X %*% w - y)`, on a sum of squared
 residuals or on a carried residual made a pass in each iteration wherever the gate withheld a cell of X'X. Forcing `sites` did
 the same, without a word. We knew from counting passes (`0055`).

@@ -1,5 +1,7 @@
 # Scripts in other modellers' styles
 
+Component: planner. Status: current.
+
 **Problem.** The examples and the random scripts were written with the planner in mind. Analysts' scripts will not be.
 
 **Method.** We wrote 75 scripts as different credit modellers might, and about 130 one-line probes. We also called 43

@@ -1,5 +1,7 @@
 # The chosen plan against the forced ones, again
 
+Component: planner. Status: current.
+
 **Problem.** In `0055` neither `sites` nor `keep` clearly won anywhere. `sites` never ran (`0118`), and `keep` was timed against a
 forced `fuse` that could not apply, and so was the same plan.
 

@@ -1,5 +1,7 @@
 # A page that follows the leader
 
+Component: operations. Status: current.
+
 ## The problem
 
 The console kept its token in `sessionStorage` and called only the coordinator that served it. When another took the

@@ -1,5 +1,7 @@
 # A newcomer's trial, and a newcomer's reading
 
+Component: testing. Status: current.
+
 Someone who had not seen the code followed the README from a clean clone, and then read the command, the client, the
 API, the jobs, the federation and parts of the language beside the style guide.
 

@@ -1,5 +1,7 @@
 # Lanes for the tests
 
+Component: testing. Status: superseded in part by [0390](0390-suites-side-by-side.md).
+
 *Superseded in part by [0390](0390-suites-side-by-side.md): lanes are now called groups, and CI uses them too.*
 
 `bin/test` should take about ten minutes on a large machine. It ran Maven and then some 170 tests on whole clusters, one

@@ -1,5 +1,7 @@
 # What the gate, the log and the twin cost
 
+Component: benchmark. Status: current.
+
 **Problem.** The gate and the log may cost the burst 10%, and the accuracy check 25%. We had only shares of profiles
 (`0017`, `0024`, `0053`), which miss waiting and extra laps.
 

@@ -1,5 +1,7 @@
 # SystemDS on the stand-in
 
+Component: benchmark. Status: record.
+
 **Problem.** The target is 20 times the jobs an hour of federated SystemDS 3.3.0, at its best setting.
 
 **Measured** with `python3 -m verification.peer --jobs 20`: 2.1 million rows, 80 ms and 1 Gbps, on a quiet 32-core AMD EPYC.

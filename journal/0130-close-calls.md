@@ -1,5 +1,7 @@
 # Close calls are taken the other way
 
+Component: accuracy. Status: current.
+
 **Problem.** The sweep of seed 28 returned a result 2.4e-9 off (`0100`). Late in conjugate gradient the residual jumps about by
 factors of a thousand, differently under each rounding. Now and then it dips under the goal early, and the loop stops short of
 where nearly all other runs end. More twins do not help, since each is one more ordinary draw.

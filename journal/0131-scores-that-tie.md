@@ -1,5 +1,7 @@
 # Scores that tie
 
+Component: accuracy. Status: superseded by [0212](0212-rounding-within-rows.md).
+
 *Superseded by [0212](0212-rounding-within-rows.md): sites now perturb the arithmetic within rows.*
 
 **Problem.** `sum(C %*% (points / 10) > 1012.3)` on whole-number codes was returned 1.2% off NumPy (`0099`). Many rows tie with

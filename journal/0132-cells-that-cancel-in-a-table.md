@@ -1,5 +1,7 @@
 # Cells that cancel within a site, in any table
 
+Component: accuracy. Status: current.
+
 **Problem.** `0099` left this from reading. Each lender stores residuals `U` of its own weighted fit, so `t(X * w) %*% U` is all
 rounding. Asked for by itself, it was refused. Cut out of `t(V * w) %*% V` with `V = cbind(X, U)`, it came from a table, and was
 returned 73% off. So it was with weights of both signs (56%), and with two different sides (89%).

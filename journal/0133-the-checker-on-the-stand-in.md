@@ -1,5 +1,7 @@
 # The checker on the stand-in
 
+Component: testing. Status: record.
+
 **Problem.** The checker had never run on more than 210,000 rows. Its sites read CSV, and NumPy kept a copy. By the sizes at
 21,000 rows, the stand-in would take 21 GB of CSV, 9 GB of arrays and 9 GB of tables, on machines that have 24 GB. And
 nothing in it touched workers, masked joins, witnesses or checkpoints.

@@ -1,5 +1,7 @@
 # Two new things that a site releases
 
+Component: testing. Status: current.
+
 **Problem.** Sites now send the size of a sum that cancelled (`0099`) and the count behind a `Bound` (`0096`). Someone who
 wrote neither held both against promise 3 and `0004`. This is from reading the gate; no attack was built.
 

@@ -1,5 +1,7 @@
 # Convoys that ended together
 
+Component: scan. Status: superseded by [0240](0240-passes-that-pace-themselves.md).
+
 *Superseded by [0240](0240-passes-that-pace-themselves.md): each site paces its own passes, and there are no convoys.*
 
 **Problem.** With all 32 of the Xeon's processors, 16% of the cores idled in the burst's steady state (`0082`). The boundary logs

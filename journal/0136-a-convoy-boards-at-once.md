@@ -1,5 +1,7 @@
 # A convoy boards at once
 
+Component: scan. Status: superseded by [0240](0240-passes-that-pace-themselves.md).
+
 *Superseded by [0240](0240-passes-that-pace-themselves.md): each site paces its own passes, and there are no convoys.*
 
 **Problem.** Two convoys should read the lenders' 6.7 GB twice in an iteration. They read 18 GB. A trace of who was aboard for each

@@ -1,5 +1,7 @@
 # What is left in the scan
 
+Component: scan. Status: current.
+
 **Problem.** The copy of a tile takes a fifth of the machine, and the two product kernels two fifths. `0081` had blamed Java's lack of a
 prefetch, from a loop in C on one core. Before asking a bank to review machine code, we wrote the whole tile in C: 32 jobs, 360 of 400
 columns, on a lender's mapped table, with all 32 of the Xeon's processors.

@@ -1,5 +1,7 @@
 # A turn for everyone
 
+Component: jobs. Status: current.
+
 **Problem.** `crowd` failed on eight cores. At 1.05 million rows a wide job had not ended after 600 s, and at 2.1 million the
 spill filled the disk (`0133`). The first was run again at `191dab0`, with the largest lender's log and profile read as it went.
 

@@ -1,5 +1,7 @@
 # Rot that a start finds
 
+Component: ledger. Status: superseded by [0191](0191-check-every-read.md).
+
 *Superseded by [0191](0191-check-every-read.md): each block is checked before it is used.*
 
 **Problem.** A site read a rotten block, answered from it, and died before any check came to it. At its next start it

@@ -1,5 +1,7 @@
 # Two checks, read again
 
+Component: testing. Status: record.
+
 ## The break `stamps` was caught by luck
 
 **Problem.** An engine that combines a reply of any step failed `late-replies`, but often with no wrong answer. The command then

@@ -1,5 +1,7 @@
 # The smallest sites stand in only in a descent
 
+Component: accuracy. Status: superseded by [0210](0210-no-sample-of-sites.md).
+
 *Superseded by [0210](0210-no-sample-of-sites.md): the perturbed run is evaluated at every site.*
 
 **Problem.** `0098` left a blind spot, with no script. `HiddenModeTest` has them now. Two columns are equal at the small lenders. At

@@ -1,5 +1,7 @@
 # Ties that the weights do not foretell
 
+Component: accuracy. Status: superseded by [0212](0212-rounding-within-rows.md).
+
 *Superseded by [0212](0212-rounding-within-rows.md): sites now perturb the arithmetic within rows.*
 
 **Problem.** `0131` took only simple fractions for a sign of ties, and listed three gaps. Scripts were written for those and for others

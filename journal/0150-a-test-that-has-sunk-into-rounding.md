@@ -1,5 +1,7 @@
 # A stopping test that has sunk into rounding
 
+Component: accuracy. Status: current.
+
 **Problem.** `0130` ran no late twins if the ordinary ones ended within 3% of the tolerance, since the script had then converged. That is
 false for a common loop: descend until the loss no longer falls. The loss is flat to the last bit while the coefficient still moves in its
 eighth digit. Runs that stop in the same iteration agree perfectly, and rounding picks the iteration.

@@ -1,5 +1,7 @@
 # The sizes of masked cells, and of cells under signed weights
 
+Component: accuracy. Status: current.
+
 **Problem.** `0132` left two tables whose cells could cancel unseen. Both have scripts now, and both were returned at `191dab0`.
 
 | Script | Seen |

@@ -1,5 +1,7 @@
 # Fresh seeds, and a long diagonal
 
+Component: accuracy. Status: record.
+
 **Method.** Seeds that nobody had run, each on a machine of its own with 8 cores:
 
     python3 -m pytest verification/tests/test_accuracy.py --sweep 583 --scripts 2000 --seed N -s

@@ -1,5 +1,7 @@
 # The fixes to the masked product, read again
 
+Component: joins. Status: record.
+
 **Problem.** The findings of `0079` were fixed in `42761c0`, `8a8737d` and `bb3f2e5`, and nobody but their author had read
 the fixes. This reader wrote none of that code.
 

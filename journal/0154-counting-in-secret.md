@@ -1,5 +1,7 @@
 # Counting the rows that two sites share, in secret
 
+Component: joins. Status: current.
+
 **Problem.** One site's filter could leave out a few rows of the other's cohort (`0102`). Four spellings of that ran, each with a
 filter that left out one borrower. And two sparse columns were refused however many rows they shared (`0065`), so a model
 on a lender's cohort could not use a partner's flag. Both need the overlap of two sets of rows, which no site knows.

@@ -1,5 +1,7 @@
 # A tiny lender's row count
 
+Component: disclosure. Status: current.
+
 **Problem.** A lender with 20 rows withholds its count (`0101`). But a partner holds every key, so its count less the other
 lenders' is 20.
 

@@ -1,5 +1,7 @@
 # There is still no netem to run
 
+Component: benchmark. Status: current.
+
 **Problem.** The local cluster was to shape its links with netem where the kernel has it, and in userland elsewhere. Only the
 userland shaper exists (`0044`), because the kernel that Larkspur is built on has no netem.
 

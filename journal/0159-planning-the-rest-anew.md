@@ -1,5 +1,7 @@
 # The rest of a script is planned anew when a size is known
 
+Component: planner. Status: superseded in part by [0220](0220-the-plan-is-a-graph.md).
+
 *Superseded in part by [0220](0220-the-plan-is-a-graph.md): this is now one case of `Replanner`.*
 
 **Problem.** A rehearsal knows no aggregate, so it takes a size or a `for` loop's count that rests on the data as 1 (`0051`). The loop then ran

@@ -1,5 +1,7 @@
 # The smallest site scouts a table that is dear to send
 
+Component: planner. Status: superseded by [0220](0220-the-plan-is-a-graph.md).
+
 *Superseded by [0220](0220-the-plan-is-a-graph.md): the probe was removed.*
 
 **Problem.** The planner cannot know that the gate will withhold a cell of X'X (`0118`). Where it chooses the centre and a cell is withheld, 9 MB have crossed

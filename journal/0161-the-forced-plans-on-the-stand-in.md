@@ -1,5 +1,7 @@
 # The forced plans on the whole stand-in
 
+Component: planner. Status: current.
+
 **Problem.** `0120` ran at half size, and `sites`, `fuse` and `recompute` won only by about the noise.
 
 **Method.** `python3 -m verification.plans` at 2.1 million rows. The pairs were shared among five machines, each with 8 cores of an AMD EPYC

@@ -1,5 +1,7 @@
 # A seam is not a filter, and a label may have signs
 
+Component: disclosure. Status: superseded in part by [0281](0281-a-proof-in-place-of-probes.md).
+
 *Superseded in part by [0281](0281-a-proof-in-place-of-probes.md): continuity is now proved, and not probed.*
 
 **Problem.** Seven of 82 scripts written blind (`0164`) were refused although no rule of `0004` demands it. Six had a

@@ -1,5 +1,7 @@
 # Cliffs beside the stacked scan
 
+Component: planner. Status: current.
+
 **Problem.** Every spelling of logistic descent in `0164` took one round trip an iteration. That hid what each trip cost. A site
 stacks only products with a dataset's own columns. Any other wide operand is built for each job and each tile, and then
 copied into a panel twice.

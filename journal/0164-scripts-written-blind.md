@@ -1,5 +1,7 @@
 # Scripts written blind
 
+Component: planner. Status: current.
+
 **Problem.** The author of the scripts in `0119` had read the planner, and they ran at three large lenders.
 
 **Method.** 82 scripts were written from the project's specification and `0001` to `0005` alone. Most were logistic regressions. They

@@ -1,5 +1,7 @@
 # Shards that end together
 
+Component: workers. Status: current.
+
 **Problem.** Eight workers reached 55% to 63% parallel efficiency, against a target of 75% (`0115`). Since then each block had also been
 copied to be checked, which was never timed. All runs here are of 5.04 million rows, on machines of 5 cores. The same burst alone on each
 of the eight took from 20 to 34 s.

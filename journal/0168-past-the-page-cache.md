@@ -1,5 +1,7 @@
 # Past the page cache
 
+Component: store. Status: current.
+
 **Problem.** With more data than memory, paging took 39% of the largest lender's cores (`0075`).
 
 **Decision.** What would not stay in the page cache is read with `O_DIRECT`, into a buffer that the reader owns, and is checked

@@ -1,5 +1,7 @@
 # A warm-up that never ends
 
+Component: workers. Status: current.
+
 **Problem.** Once, a site's workers were not all ready 120 s after their gateway had restarted (`0133`). The suspect was the
 warm-up, which stands still while there are real laps. The gateway waits 60 s for its workers and then uses them, ready or not. On a
 busy site a worker that is still warming by then could scan for ever, and never be counted.

@@ -1,5 +1,7 @@
 # The checker on separate machines
 
+Component: workers. Status: record.
+
 **Problem.** A replaced site, a slow disk and workers on machines of their own had never met the promise checker, and its one run on
 separate machines had been inconclusive. `docs/scale.md` lists the faults and the results of two new runs.
 

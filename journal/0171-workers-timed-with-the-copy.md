@@ -1,5 +1,7 @@
 # Workers, timed with the copy
 
+Component: workers. Status: record.
+
 **Problem.** The efficiencies of 50% to 72% at 8 workers were taken while blocks were scanned in place. That was taken back (`0167`), and the
 convoys have changed (`0135`). Half of the eight machines had also never been timed alone, and the rest had a smaller gateway.
 

@@ -1,5 +1,7 @@
 # SystemDS at its best setting
 
+Component: benchmark. Status: record.
+
 **Problem.** The target is 20 times the jobs an hour of federated SystemDS 3.3.0 at its best setting. `0127` had one
 cut-short run, and no search.
 

@@ -1,5 +1,7 @@
 # The unshared and staggered mixes on the stand-in
 
+Component: benchmark. Status: record.
+
 **Problem.** Neither had run at the stand-in's size. The unshared one has a target: a p99 of at most its pooled batch.
 
 **Measured** with `bin/larkspur bench --mix ...` at `191dab0`: seed 1, one run each, on virtual machines with 8 AMD EPYC cores

@@ -1,5 +1,7 @@
 # A second reading
 
+Component: testing. Status: record.
+
 `0124` read part of the code. This reading followed an iteration through the API, the jobs, the driver, the federation, the
 protocol and the gateway. It also took in the command, the Python client, the store, the boundary log, the language's
 operators and built-ins, and this journal. It left out most of the scan, the gate, the ledger, the planner's rules, `site-spark` and

@@ -1,5 +1,7 @@
 # Designs that lost, and where to find them
 
+Component: testing. Status: current.
+
 `git show COMMIT:FILE` gives each of these as it was built.
 
 | Design | Commit | Why it lost |

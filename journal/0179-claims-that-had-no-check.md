@@ -1,5 +1,7 @@
 # Claims that had no check
 
+Component: testing. Status: current.
+
 **Problem.** A reader who had written none of the engine went through the five promises, the README and `docs/`, and asked of each
 claim which command would fail if it were false. Most had one. These had none, or only a unit test of one class with no load:
 

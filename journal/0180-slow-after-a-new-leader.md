@@ -1,5 +1,7 @@
 # Short jobs are slow after a new leader
 
+Component: testing. Status: superseded by [0292](0292-faults-against-predicted-loops.md).
+
 *Superseded by [0292](0292-faults-against-predicted-loops.md): the scenario now passes on eight cores.*
 
 **Problem.** At `5575030`, `outages` at size `stand-in-slowly` violated `others-proceed` four times. That claim says that a short job which comes in the first

@@ -1,5 +1,7 @@
 # Seams, moved weights and the secret count, reviewed
 
+Component: disclosure. Status: superseded in part by [0281](0281-a-proof-in-place-of-probes.md).
+
 *Superseded in part by [0281](0281-a-proof-in-place-of-probes.md): continuity is now proved, and not probed.*
 
 **Problem.** The secret count (`0154`), the cuts (`0155`), seams and signed labels (`0162`) and moved weights (`0163`) had been

@@ -1,5 +1,7 @@
 # Changed fault tests, read by someone else
 
+Component: testing. Status: record.
+
 **Problem.** A fault test may be replaced only by one as strict, and not on its author's word. These were compared with
 `191dab0` by reading. None was run for this entry.
 

@@ -1,5 +1,7 @@
 # The gate and the log, on the stand-in
 
+Component: benchmark. Status: record.
+
 **Problem.** The gate and the log may cost the burst 10%. `0126` timed them on half the rows and 60 iterations, found 9%, and
 guessed that 300 iterations would pay a smaller share.
 

@@ -1,5 +1,7 @@
 # Classes are named in the field's terms
 
+Component: testing. Status: current.
+
 **Problem.** An outside reader found the modules clean and the vocabulary private: convoys, riders, laps and berths each had
 to be learned before a file made sense, and 29 class names were used twice.
 

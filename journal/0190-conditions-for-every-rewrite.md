@@ -1,5 +1,7 @@
 # A condition for every rewrite
 
+Component: accuracy. Status: current.
+
 **Problem.** Four scripts got wrong answers from rewrites that are identities of real numbers: a NaN spread through 0/1 indicators,
 a scale moved outside squares that underflow, `Inf - Inf` fused away, and a shift folded into weights. The accuracy check saw none
 of them, since its perturbed runs go through the same rewrites. [`docs/rewrites.md`](../docs/rewrites.md) is the outcome.

@@ -1,5 +1,7 @@
 # Check every read, and nothing afterwards
 
+Component: ledger. Status: current.
+
 **Problem.** A site computed from blocks in place, and checked them when a job ended (`0106`). Answers from a corrupt block had left by
 then, so the site had to remember whom it had answered, through restarts (`0144`). If it died and lost the file as well, the evidence
 was gone and the job returned a wrong answer.

@@ -1,5 +1,7 @@
 # A differential fuzzer, with an oracle from outside
 
+Component: accuracy. Status: current.
+
 **Problem.** The engine was tested against its own pooled run, which shared its bugs, and against random scripts on tame data.
 `da25af2` passed both, and returned wrong answers in six known ways.
 

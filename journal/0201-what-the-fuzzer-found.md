@@ -1,5 +1,7 @@
 # What the differential fuzzer found on the mended engine
 
+Component: accuracy. Status: current.
+
 **The aim was no wrong answer in 100,000 scripts, and it was missed: the last such campaign had 13.** With the six known mechanisms
 mended there were 55. [0200](0200-an-oracle-from-outside.md) says what counts as wrong. Every campaign had fresh seeds, and all are listed.
 

@@ -1,5 +1,7 @@
 # The accuracy check asks every site
 
+Component: accuracy. Status: current.
+
 **Problem.** Since `0053`, the perturbed run of a loop that scans was evaluated at the smallest sites only, and the difference scaled up.
 `0098` and `0148` each found loops that this missed, and each added safeguards. At `da25af2` it still returned wrong answers with no
 fault involved. The example's logistic descent with 120 steps that are too large gave 5 wrong results of 78, and 3 of 76. One was off by

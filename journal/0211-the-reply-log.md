@@ -1,5 +1,7 @@
 # A run is a function of its replies
 
+Component: accuracy. Status: current.
+
 **Problem.** The accuracy check lived in the driver, and knew of sites, partials and round trips. It restarts a script for several reasons:
 a failed premise, the thorough check, a second try as written. Recovery and predicted loops both needed the same thing as those
 restarts do, to run a script again on answers that do not come from the sites.

@@ -1,5 +1,7 @@
 # Rounding within rows is perturbed at the sites
 
+Component: accuracy. Status: superseded in part by [6301](6301-perturb-the-table-and-not-the-cells.md).
+
 **Problem.** Perturbed runs differed in sums over rows and at the centre. Within a row they were the script's own, but for sums that met a
 threshold. So `mean((amount ^ 1e-9 - 1) / 1e-9)`, whose digits the library's `pow` decides, was returned as exact. The exception for
 thresholds had grown into four classes in the planner (`0131`, `0149`), which spelt a row's slack out in ordinary operators.

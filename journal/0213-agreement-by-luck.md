@@ -1,5 +1,7 @@
 # Runs that agree by luck
 
+Component: accuracy. Status: current.
+
 **Problem.** The README named three ways in which the check could miss. One went with the sample (`0210`). For the others,
 `LuckyAgreementTest` was written from a reading of each central operator. It runs scripts that have no one answer on 20 tables.
 

@@ -1,5 +1,7 @@
 # Momentum that keeps swinging
 
+Component: accuracy. Status: current.
+
 **Problem.** A reading of [the stability test](0272-stability-without-a-second-run.md) found that it tries only curvatures that stay fixed. With momentum,
 one that rises and falls can pump errors up. Such a loop passed the test, and its perturbed run was answered from the Gaussian prior. If the prior's
 curvature swung too, the job was still refused: 30 first tries on dense columns gave no wrong answer. But on a 0/1 column that is set in 1% of the rows,

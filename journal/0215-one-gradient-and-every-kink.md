@@ -1,5 +1,7 @@
 # 0215. A smooth loop has one gradient, and a kink is checked at every iterate
 
+Component: accuracy. Status: current.
+
 **Problem.** A reading of `prediction` suggested three ways to a wrong answer. Each was confirmed against NumPy, on three sites with
 45,000 rows, of which 1% were in each rare category.
 

@@ -1,5 +1,7 @@
 # Terms that were regrouped
 
+Component: accuracy. Status: current.
+
 **Problem.** A reading of the rewrites led to 54 scripts, each run under four plans against NumPy. They showed four kinds of wrong answer, all under the default plan.
 
 | Rewrite | Script | Error | Remedy |

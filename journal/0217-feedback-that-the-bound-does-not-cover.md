@@ -1,5 +1,7 @@
 # 0217. Feedback that the curvature bound does not cover
 
+Component: accuracy. Status: current.
+
 **Problem.** A further reading of `prediction` and `SplitTerms` led to 37 scripts, which were run on small clusters against NumPy. Four
 classes of wrong answer were mended, and three are open. Every one took a script and data that were built for it.
 

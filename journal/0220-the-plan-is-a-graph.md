@@ -1,5 +1,7 @@
 # The plan is a graph that everything walks
 
+Component: planner. Status: current.
+
 **Problem.** `Plan` held one choice for each X'X and one for all of a script's carried vectors. From those, four classes each worked out where an aggregate
 goes: the run, the cost model, `explain` and the approvals. They had disagreed, and plans were chosen on prices for routes that the run did not take (`0161`).
 `Revisions`, `Overruns`, `Windfalls` and three more corrected the plan at run time. An exception restarted the script whenever a shortcut failed. There was no

@@ -1,5 +1,7 @@
 # Three vectors, and pairs that the prices had not seen
 
+Component: planner. Status: current.
+
 **Problem.** The prices had been corrected on the 32 pairs of `0161`, so those no longer tested them. And nothing showed that a choice for each vector (`0220`) pays.
 
 **Method.** `python3 -m verification.benchmarks.plans SET` on the stand-in, on machines with 8 cores of an AMD EPYC. All of a pair's plans ran on one machine, in turn, after a

@@ -1,5 +1,7 @@
 # A job outlives its leader
 
+Component: jobs. Status: superseded in part by [7601](7601-an-outage-costs-its-own-length.md).
+
 **Problem.** A new leader began every running job again. A job of 30.6 s took 60.5 s when the leader died at iteration 280, and with a death every 20 s none of
 64 long jobs ended. `0006` had rejected resuming, for fear of mixing attempts.
 

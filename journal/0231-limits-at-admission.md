@@ -1,5 +1,7 @@
 # What is certain to pass a limit is refused at admission
 
+Component: jobs. Status: current.
+
 **Problem.** Two limits were met only at the end. A job's outputs were measured after its script had finished, and a `for` loop of 20,100 iterations made
 20,000 round trips before it was stopped. At 80 ms that is 27 minutes of waiting for a failure that the script's text foretold. Both are mended in `62cd9f7`.
 

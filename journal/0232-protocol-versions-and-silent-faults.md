@@ -1,5 +1,7 @@
 # Three faults that passed in silence
 
+Component: ledger. Status: current.
+
 All three were mended in `d30c0a5`. Only the chosen options were built, so the reasons against the others are arguments and not measurements.
 
 ## Nodes of two releases

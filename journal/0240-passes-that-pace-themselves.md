@@ -1,5 +1,7 @@
 # Passes that pace themselves
 
+Component: scan. Status: current.
+
 **Problem.** Reading a block, checking it and copying it into panels costs as much as about 25 gradients on it. So a site should not read
 its table for the first few jobs that come back from a round trip. The coordinator used to send iterating jobs in two batches (`0054`, `0135`). That
 made a light job wait for every round of the heavy ones (`0180`). It also assumed that all steps are alike, and a predicted loop's range from one gradient to dozens.

@@ -1,5 +1,7 @@
 # Cleaned columns are computed once
 
+Component: scan. Status: superseded in part by [6101](6101-the-prepared-column-in-the-scan.md).
+
 **Problem.** Real scripts impute, winsorise or standardize all of X. A site could stack only products with stored columns, so each
 such job built its own copy of every tile, and an iteration cost 15 to 25 times the plain one (`0163`). The mix `cleaned` (`48142e5`) is the
 burst on data with 5% of its dense cells missing, where every script first imputes the means and clips at three deviations.

@@ -1,5 +1,7 @@
 # Predicted loops at scale, and a stall
 
+Component: workers. Status: current.
+
 **Problem.** The burst had run at 21 million rows with only 30 iterations, eight workers reached 60% efficiency (`0171`), and the full size was projected at 48 hours. All of that
 had to be measured again with predicted loops. `docs/scale.md` has the setting and the results. The seed was 7. The *earlier build* below is `c74c1df6` without its cap on pacing shared tables, and
 a few unrelated commits. The 17 sites ran it throughout.

@@ -1,5 +1,7 @@
 # Schemas that leak no rare level
 
+Component: import. Status: current.
+
 **Problem.** Lenders' files hold text, dates and missing cells, with columns in any order, and none of that loaded. Text needs codes that
 mean the same at every site. Codes taken from the rows would publish a level that three borrowers have, such as an employer's name.
 

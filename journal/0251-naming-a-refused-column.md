@@ -1,5 +1,7 @@
 # Naming a refused column by asking again
 
+Component: disclosure. Status: current.
+
 **Problem.** "A summed column is the same in all but a few rows" named none of 15 columns, in a script that the analyst had not written.
 
 | Option | Verdict |

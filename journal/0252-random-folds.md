@@ -1,5 +1,7 @@
 # Random folds that address no rows
 
+Component: language. Status: superseded in part by [0360](0360-each-site-draws-its-own-folds.md).
+
 *Superseded in part by [0360](0360-each-site-draws-its-own-folds.md): each site now has its own secret, and the folds lie where their dataset does.*
 
 **Problem.** Cross-validation needs a random split that is the same in every job, and at lenders and partners. Rule 2 forbids any vector of the script's making.

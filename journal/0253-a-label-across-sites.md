@@ -1,5 +1,7 @@
 # A label across sites
 
+Component: joins. Status: current.
+
 **Problem.** A logit on a bureau's columns against the lenders' label was refused, while the hint said that any model on one side's columns runs.
 
 **Decision.** An aggregate that has no legal plan as a whole is expanded over the sums, differences and products that span sites. Each term becomes a demand of its own, and is

@@ -1,5 +1,7 @@
 # Bins that every site accepts
 
+Component: library. Status: superseded by [6500](6500-the-library-reads-certified-bins.md).
+
 **Problem.** Quantiles, weights of evidence, calibration, AUC and PSI all need counts in bins, and the smallest lender refuses any bin in which it has 1 to 49
 rows. The obvious loop is to ask for counts, merge whatever was refused, and ask again. But each attempt that passes is a release. Counts at edges 30 and 31, from two
 attempts or two calls, differ by the few borrowers between them. The tools would then be a differencing attack that every analyst runs by accident.

@@ -1,5 +1,7 @@
 # AUC and KS from a few bins
 
+Component: library. Status: superseded by [1775](1775-an-auc-without-bins.md).
+
 **Problem.** A bin needs 50 events and 50 non-events at every lender. With 2,000 rows at the smallest that leaves a handful of bins, and on a test fold only one. The trapezoid
 rule on one bin gives 0.5, whatever the model.
 

@@ -1,5 +1,7 @@
 # Fitting where the Hessian would rest on a few rows
 
+Component: library. Status: superseded in part by [6602](6602-newton-with-withheld-blocks.md).
+
 **Problem.** Each level of two text columns may be common while a pair of them is rare. X'WX has a cell for each pair. On `credit_data` some pair is rare at the smallest lender even
 with 2 million rows.
 

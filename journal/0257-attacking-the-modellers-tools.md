@@ -1,5 +1,7 @@
 # Attacking schemas, folds, bins and predicted loops
 
+Component: disclosure. Status: record.
+
 **Problem.** The modeller's tools and predicted loops added to what an analyst can ask. A reader who wrote none of them attacked them through the API and the
 Python client, on the privacy suite's three sites with a file of text added. The target was to get nothing that `docs/security.md` did not concede. It was missed.
 

@@ -1,5 +1,7 @@
 # Predict a loop by answering its questions, not by rewriting it
 
+Component: accuracy. Status: superseded by [0551](0551-every-loop-is-stepped.md).
+
 **Problem.** The burst's p99 is the logistic jobs' wait, and each of them read every site's data 300 times. The scan was already
 as fast as C (`0137`). A model in NumPy had shown that a surrogate at the centre needs about 7 passes and 86 evaluations. What was open was
 how to build that for any script, without weakening the promise of nine digits.

@@ -1,5 +1,7 @@
 # The surrogate: a Gaussian prior, and an interpolant over made-up rows
 
+Component: accuracy. Status: superseded by [0551](0551-every-loop-is-stepped.md).
+
 **Problem.** The sites' arithmetic is proportional to the number of evaluations, so that is the figure to lower. The starting point was
 the NumPy model behind `0270`: a prior from Gaussian rows, corrected by an interpolant over `w`.
 

@@ -1,5 +1,7 @@
 # Knowing that a loop damps errors, without a second run at the sites
 
+Component: accuracy. Status: superseded by [0551](0551-every-loop-is-stepped.md).
+
 **Problem.** The accuracy check runs every script twice, and since the sample of sites was deleted both runs are evaluated at every site. That doubles
 a stepped loop's arithmetic, and would undo a prediction altogether. A perturbed run against the surrogate will not do, since the surrogate is only
 right along the path.

@@ -1,5 +1,7 @@
 # Predicted loops, timed
 
+Component: benchmark. Status: record.
+
 **Problem.** Prediction had been tuned on a few seeds and on busy machines. Its targets needed new seeds, and runs in turn with `da25af2`.
 
 **Method.** `bin/larkspur bench` on the stand-in. Runs are listed in the order taken, and none is left out. No job failed or was wrong, and all 80 descents were

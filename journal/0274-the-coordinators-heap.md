@@ -1,5 +1,7 @@
 # The coordinator's heap under predicted loops
 
+Component: accuracy. Status: superseded by [0551](0551-every-loop-is-stepped.md).
+
 **Problem.** In a fault run, three coordinators that had each led a burst held 7 to 8 GB apiece, and ran a 32 GB machine out of memory.
 We suspected a leak.
 

@@ -1,5 +1,7 @@
 # A module for the gate, and one for masked exchange
 
+Component: disclosure. Status: current.
+
 **Problem.** The gate was a package of 1,800 lines inside `site`, and a reviewer had to read the scan to find the rest of it. The scan decided
 what a filter is and what is exempt. `site.moments` could have any matrix cleared, by handing `SampleAudit.clear` bounds of its own, and chose
 the pivots that leave with a table. `site.masked` judged its own products and made its own releases, and every site loaded it.

@@ -1,5 +1,7 @@
 # A proof in place of probes
 
+Component: disclosure. Status: current.
+
 **Problem.** A comparison was exempt from rule 5 if its function looked continuous at five points around the threshold, within three tolerances
 (`0162`). A review fooled two of them (`0182`). A third attack survived the fix: a jump of one bit, added to zero times another column so that the
 analysis loses sight of it, and then multiplied by 2^52. No tolerance on the value can be safe, because a script can rescale and shift it.

@@ -1,5 +1,7 @@
 # Refusals that a job survives
 
+Component: disclosure. Status: current.
+
 **Problem.** To skip the rows outside a filter, the planner has the sites confirm that no value exceeds 2^128. Scale a column by 2^128 / t, and that premise
 fails just when some value exceeds t. The count is refused, the job starts again without the rewrite and completes, and `stats.round_trips` has grown.
 `test_beyond.py` finds the largest income to 11 digits by bisection, and no job fails. Tables with withheld cells, reshaped operands, predicted loops and

@@ -1,5 +1,7 @@
 # An archive that the site never depends on
 
+Component: operations. Status: current.
+
 **Problem.** The log only grew, and a start compared both copies whole. An operator who moved the oldest file away found that the
 site would not start: "line 1 of the boundary log is lost from both".
 

@@ -1,5 +1,7 @@
 # One line for fifteen heartbeats
 
+Component: operations. Status: current.
+
 **Problem.** Each of three coordinators asks for a heartbeat every 2 s, and each answer had a line. An idle site wrote 20 GB a year to each
 copy of its log. The aim was a tenth of that.
 

@@ -1,5 +1,7 @@
 # Faults against predicted loops
 
+Component: testing. Status: current.
+
 **Problem.** A predicted loop is over in a few seconds, so a fault that is timed for iteration 180 misses it.
 
 **Decision.** The scenarios keep their timing, and their carried loops are forced to step. Each gains two stepped descents, and an analyst who

@@ -1,5 +1,7 @@
 # What could be deleted, and what could not
 
+Component: testing. Status: current.
+
 **Problem.** The aim was to end with no more Java outside the tests than the 61,872 lines of `da25af2`, by
 deleting mechanisms. There were about 66,000 before predicted loops, which added about 3,800. **The aim was missed.** This entry
 records what went and what was examined and kept, so that the next search can start further on.

@@ -1,5 +1,7 @@
 # The final check
 
+Component: testing. Status: record.
+
 **Problem.** Predicted loops, resumed attempts, checked block reads and the log's archive were all new, and their authors had changed the fault tests
 to fit. A reader who wrote none of the code listed what the promises and the documents claim, read every change to a fault test since `da25af2`, and ran the checks.
 

@@ -1,5 +1,7 @@
 # A fresh reading of the planner, a predicted loop and a release
 
+Component: testing. Status: record.
+
 **Problem.** The documents and the code had been read only by their authors. A reader who had seen neither added a rewrite rule, and explained
 one predicted loop and one release at a site.
 

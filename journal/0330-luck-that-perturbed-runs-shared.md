@@ -1,5 +1,7 @@
 # Luck that the perturbed runs shared
 
+Component: accuracy. Status: current.
+
 **Problem.** The differential fuzzer still got about one wrong answer in 8,000 scripts (`0201`), and two of them were among the seeds that CI runs. They had been
 put down to unlucky draws. To see whether that was so, 160,000 scripts were run at `c1c2be7a`, and all 20 wrong ones were shrunk and traced.
 

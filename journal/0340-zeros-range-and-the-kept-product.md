@@ -1,5 +1,7 @@
 # Signs of zero, range, and cells that a huge column hid
 
+Component: accuracy. Status: current.
+
 **Problem.** [0216](0216-terms-that-were-regrouped.md) left one class of wrong answer and suspected two more. A new reading of the language, the planner,
 the scan, the kernels and the masked products led to about 280 scripts, each run under four plans against NumPy. These were wrong:
 

@@ -1,5 +1,7 @@
 # 0350. One bound for a known recurrence, in place of many tests
 
+Component: accuracy. Status: superseded by [0551](0551-every-loop-is-stepped.md).
+
 **Problem.** A predicted loop was cleared by three disturbed runs ([0272](0272-stability-without-a-second-run.md)) and by four tests that had each been added after a wrong
 answer: crossings, gathering speed, symmetry and steering ([0214](0214-momentum-that-keeps-swinging.md), [0217](0217-feedback-that-the-bound-does-not-cover.md)). A skew
 preconditioner beside a moving coefficient still got through, and was off by 4.7e-9. The tests all watched for symptoms, because nothing was known of the script's update.

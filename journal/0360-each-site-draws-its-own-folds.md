@@ -1,5 +1,7 @@
 # Each site draws its own folds
 
+Component: language. Status: current.
+
 **Problem.** Folds came from a secret that all sites share ([0252](0252-random-folds.md)), so a borrower had the same folds at a lender and at a partner.
 [0257](0257-attacking-the-modellers-tools.md) used that to find a lender's borrower at a partner that allowed no masked exchange, in one job. No other feature
 lets a script match rows across sites that have not opted in.

@@ -1,5 +1,7 @@
 # Two leaks by way of the files
 
+Component: disclosure. Status: current.
+
 **Problem.** [0257](0257-attacking-the-modellers-tools.md) attacked the modeller's tools through scripts. This second reading asked what the new kinds of file let
 a site publish by mistake. Both leaks were reproduced before they were mended.
 

@@ -1,5 +1,7 @@
 # A second final check
 
+Component: testing. Status: record.
+
 **Problem.** The check of [0310](0310-the-final-check.md) was not repeated after the last fixes, and it left some claims untested. Another reader who had written
 none of the code went through that list, and then ran everything on one commit.
 

@@ -1,5 +1,7 @@
 # Light passes moved in step with heavy ones
 
+Component: scan. Status: current.
+
 **Problem.** With predicted loops the burst's CG and PCA jobs took 1.44 times as long as at `da25af2`, and a query of one round trip waited for seconds (`0273`).
 Nobody had profiled it.
 

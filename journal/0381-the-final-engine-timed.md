@@ -1,5 +1,7 @@
 # The final engine, timed
 
+Component: benchmark. Status: record.
+
 **Problem.** The published times (`0273`) were older than the changes to scheduling (`0380`) and many mends of the accuracy check. The unshared mix's passes had
 risen on 8 cores, and nobody had timed it on 32 since.
 

@@ -1,5 +1,7 @@
 # Suites side by side
 
+Component: testing. Status: current.
+
 **Problem.** `.ci/run` had grown to about an hour. Any option made `bin/test` run its tests in turn, and so did naming a suite, so CI
 used none of the parallelism of [0125](0125-lanes-for-the-tests.md). Most suites wait for one small cluster and leave the machine idle.
 

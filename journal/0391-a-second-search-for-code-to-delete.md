@@ -1,5 +1,7 @@
 # A second search for code to delete
 
+Component: testing. Status: record.
+
 **Problem.** [0300](0300-what-could-be-deleted.md) left about 71,400 lines of Java against an aim of 61,872. This search looked for
 mechanisms that later work had made redundant, in `cli`, `coordinator`, `language`, `protocol`, `site` and `site-spark`. **It found none, and deleted nothing.**
 

@@ -1,5 +1,7 @@
 # 0400. Errors that the prior forgot
 
+Component: accuracy. Status: current.
+
 **Problem.** The [bound](0350-one-bound-for-a-known-recurrence.md) shows that errors do not grow. `Linearization` assumed more: it let the Gaussian prior say how fast they shrink.
 A category with 2% of the rows and no defaults has almost no curvature, so its coefficient keeps an error in its start. The prior gives it the usual curvature, and the perturbed
 run lost the error within a few hundred steps.

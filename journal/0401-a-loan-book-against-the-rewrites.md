@@ -1,5 +1,7 @@
 # A loan book against the rewrites
 
+Component: accuracy. Status: current.
+
 **Problem.** [0340](0340-zeros-range-and-the-kept-product.md) mended what a reading of the rewrites had found, so they needed another. This one used data as a lender has it:
 sentinels of 999999999 and -9999, dates as yyyymmdd, times in seconds and milliseconds, a lender in another currency, columns that one lender or one product lacks,
 and skewed weights with zeros.

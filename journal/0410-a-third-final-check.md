@@ -1,5 +1,7 @@
 # A third final check
 
+Component: testing. Status: record.
+
 **Problem.** The last complete pass of the promise checker was at `acf157b`. The sites' scheduling (0380), the bound on predicted loops (0350), the accuracy check (0330) and
 the folds (0360) had all changed since. A reader who had written none of the code went through the documents again, tried the scenarios most at risk, and then ran
 everything on `6f30a8a8`. [`docs/verification.md`](1402-past-verdicts-and-fault-runs.md#what-it-printed) has that pass.

@@ -1,5 +1,7 @@
 # 0420. Errors that do not average out
 
+Component: accuracy. Status: current.
+
 **Problem.** [0400](0400-errors-that-the-prior-forgot.md) and [0401](0401-a-loan-book-against-the-rewrites.md) each found something, so another search was due, in the places that they left out.
 It ran on three lenders with 10,400 rows, against NumPy. The folds were drawn again from the sites' secrets, so that NumPy had the same ones.
 

@@ -1,5 +1,7 @@
 # A reading of the bound, and of a release
 
+Component: testing. Status: record.
+
 **Problem.** The bound on a loop's errors was rewritten ([0350](0350-one-bound-for-a-known-recurrence.md)) after the last fresh reading ([0320](0320-a-fresh-reading.md)).
 Another reader followed one predicted descent and one gradient's release through the documents and the code, and compared the two. Nothing was run to do so.
 

@@ -1,5 +1,7 @@
 # Thirty tasks of a modeller
 
+Component: library. Status: record.
+
 **Problem.** Can a credit modeller work from the documents alone? One who had not seen the project listed 30 tasks, and then tried them at `44023d9`, on `credit_data`
 resampled to 2 million rows at 14 lenders. The target was 27. **The first attempt completed 26, and 27 were completed after mending.** No figure was wrong.
 

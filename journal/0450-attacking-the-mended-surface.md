@@ -1,5 +1,7 @@
 # Attacking the mended surface
 
+Component: disclosure. Status: record.
+
 **Problem.** [0257](0257-attacking-the-modellers-tools.md), [0360](0360-each-site-draws-its-own-folds.md) and [0361](0361-two-leaks-by-way-of-the-files.md) mended leaks, and nobody
 had attacked the mends. A reader who wrote none of the code did so at `44023d9`, on three lenders of 12,000, 6,000 and 2,500 synthetic rows and a partner, with masked exchange on.
 The target was to get nothing that `docs/security.md` did not concede. It was missed again, though nothing got past the gate: the leaks came from owners' files, and from one tool.

@@ -1,5 +1,7 @@
 # Fuzzing across sites
 
+Component: accuracy. Status: current.
+
 **Problem.** The differential fuzzer drew no partner's columns (`0200`), so masked products, `SplitTerms` and the tables that span two sites had met only scripts written by hand.
 
 **Options.** Putting a joined table under the ordinary grammar would have needed no new code, but nearly every production is a function of a whole row, which is refused across sites.

@@ -1,5 +1,7 @@
 # A mean that is taken twice
 
+Component: accuracy. Status: current.
+
 **Problem.** One of 2,500 random loops was off by 0.44, and its script was an ordinary one. It filled a column's gaps with the mean, standardized it, and tested
 `X[, 1] > 0`. The filled cells equal the new mean but for rounding, so rounding decides a fifth of the rows. A test on 20 tables showed that this was no rare draw:
 in a job with one perturbed run, 12 of them were returned.

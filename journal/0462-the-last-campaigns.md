@@ -1,5 +1,7 @@
 # The last campaigns
 
+Component: accuracy. Status: record.
+
 **Problem.** The accuracy check and the bound of predicted loops had both changed since the last full campaigns (`0201`). These ran on `6f30a8a8`, on seeds that nobody had seen.
 
 | `python3 -m verification.differential` | Returned | Predicted | Wrong | Stable ones refused |

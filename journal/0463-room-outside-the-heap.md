@@ -1,5 +1,7 @@
 # Room outside a site's heap
 
+Component: accuracy. Status: current.
+
 **Problem.** After the final check (`0410`), the scenario `crowd` at size `small` on 32 cores found a site with 1,101 MiB of anonymous memory, where 1,088 are allowed. An earlier run had
 reached 1,073, and the next reached 1,108. On eight cores, where the check ran, a site has fewer scan threads.
 

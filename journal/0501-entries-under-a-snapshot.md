@@ -1,5 +1,7 @@
 # L1: entries that never committed survived under a snapshot
 
+Component: ledger. Status: current.
+
 **How it showed.** After one partition and one lost disk, five acknowledged results answered 404, and 38 submissions that never committed were jobs.
 
 **Cause.** A follower that is sent a snapshot must discard its log, unless the log holds the snapshot's last entry. Ratis keeps any segment that ends

@@ -1,5 +1,7 @@
 # Jobs age by the ledger's own clock
 
+Component: ledger. Status: current.
+
 **Bug L2.** One leader's wall clock jumped by 31 days, one job ended, and all three coordinators forgot every result.
 
 **Cause.** The entry that ended a job carried the leader's wall time, and every replica expired jobs by it.

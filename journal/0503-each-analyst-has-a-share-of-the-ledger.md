@@ -1,5 +1,7 @@
 # Each analyst has a share of the ledger
 
+Component: ledger. Status: current.
+
 **Bug L3.** One analyst's 100,000 empty jobs made the ledger forget everybody's results, minutes after they were stored.
 
 **Cause.** Over the limit on jobs or bytes, the oldest job went, whoever's it was and however young.

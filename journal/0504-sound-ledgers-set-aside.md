@@ -1,5 +1,7 @@
 # L4: a passing failure to write set sound ledgers aside
 
+Component: ledger. Status: current.
+
 **How it showed.** No coordinator could write for 25 s, as under a quota. All three moved their ledgers to `damaged-*`, and waited for each other for ever.
 
 **Cause.** Any failure to start Ratis was taken for damage.

@@ -1,5 +1,7 @@
 # L5: a coordinator with a gap in its ledger voted, and hung all once elected
 
+Component: ledger. Status: current.
+
 **How it showed.** One bit flipped in the oldest segment, or the image was missing. The node voted and acknowledged, applied nothing, and as leader kept the others from an election.
 
 **Cause.** Only the log's end was compared with the mark. Ratis deletes a segment that it cannot read, and a missing image made the node delete its packs.

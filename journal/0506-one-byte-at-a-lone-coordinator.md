@@ -1,5 +1,7 @@
 # L6: a lone coordinator turned one damaged byte into the loss of sound results
 
+Component: ledger. Status: current.
+
 **How it showed.** Five acknowledged jobs after a damaged entry answered 404. A pack that had lost its last byte kept the coordinator from ever starting.
 
 **Cause.** Ratis truncated the log at the damage, and the coordinator lowered its mark and served. A short pack failed the whole snapshot.

@@ -1,5 +1,7 @@
 # A rebuild gives what was published, or stops (L7)
 
+Component: store. Status: current.
+
 **How it showed.** An owner wrote February's export over January's and published nothing. One bit then flipped in a table, and
 jobs got February's loans beside January's labels. A version that had been withdrawn came back in the same way.
 

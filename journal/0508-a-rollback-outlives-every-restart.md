@@ -1,5 +1,7 @@
 # A rollback outlives every restart
 
+Component: operations. Status: current.
+
 Bug L8.
 
 **How it showed.** A site came back on a backup of its boundary log, and rightly refused to serve. Then every node was restarted. The site

@@ -1,5 +1,7 @@
 # The log's files are replaced under a running site
 
+Component: operations. Status: current.
+
 Bug L9.
 
 **How it showed.** With the log's folders replaced by copies of themselves, or deleted, jobs completed and had a line in neither copy.

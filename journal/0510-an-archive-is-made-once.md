@@ -1,5 +1,7 @@
 # An archive is made once
 
+Component: operations. Status: current.
+
 Bug L10.
 
 **How it showed.** With the archive's disk unmounted, the site made the folder again under the mount point, moved its segments there and

@@ -1,5 +1,7 @@
 # L11: a follower never caught up under load, and broken transfers filled its disk
 
+Component: ledger. Status: current.
+
 **How it showed.** After 182 s and 747 MB, a follower still lacked a ledger of 200 MB, and had 117 MB of litter.
 
 **Cause.** The leader cut its log at each snapshot, so the entries after a transfer were gone when it ended. A broken link began it again, in a new folder that nobody deleted.

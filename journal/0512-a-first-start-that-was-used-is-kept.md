@@ -1,5 +1,7 @@
 # A first start that was used is kept (L12)
 
+Component: store. Status: current.
+
 **How it showed.** The first `cluster up` was killed while its nodes came up. They served on. The next `cluster up --data` deleted
 their results and boundary logs.
 

@@ -1,5 +1,7 @@
 # A publication passes over no data (L13)
 
+Component: store. Status: current.
+
 **How it showed.** A folder with `loans.CSV` and `labels.csv` was published with success. The old `loans` stayed, beside the new labels.
 
 **Cause.** Files with other suffixes were passed over in silence, and datasets that a folder lacks carry over.

@@ -1,5 +1,7 @@
 # L14: the log's folder was not synced before an acknowledgement
 
+Component: ledger. Status: current.
+
 **How it showed.** Only in a trace: a job was acknowledged from a new segment whose name no sync had covered.
 
 **Cause.** Ratis syncs files, and not the folder that names them.

@@ -1,5 +1,7 @@
 # Odd cells do not make a column text (W1)
 
+Component: import. Status: current.
+
 **How it showed.** 57 of 3,000 amounts were written like `1,012.50`. `cluster up` said nothing, and the column's mean was 1.0.
 
 **Cause.** Fifty odd cells, or 5%, made a draft take the column for text (`0250`), and the draft was applied unseen.

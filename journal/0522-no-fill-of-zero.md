@@ -1,5 +1,7 @@
 # A missing cell is never filled with an invented number
 
+Component: library. Status: current.
+
 Bug W2.
 
 **Showed.** In a cohort too small to divide, a model filled missing scores with 0 where the median was 647, and kept that for every later applicant.

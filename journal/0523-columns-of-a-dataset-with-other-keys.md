@@ -1,5 +1,7 @@
 # A column of another dataset must have the same keys
 
+Component: library. Status: current.
+
 Bug W3.
 
 **Showed.** `describe("loans", ["bureau.score"])` gave a mean of 975 for 650 where the bureau also knew people without a loan.

@@ -1,5 +1,7 @@
 # A missing flag is neither true nor false
 
+Component: library. Status: current.
+
 Bug W4.
 
 **Showed.** `where="paid and age > 30"` counted 9,119 rows for 6,797, and the label `"paid or age > 70"` had too many events.

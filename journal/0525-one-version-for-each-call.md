@@ -1,5 +1,7 @@
 # One call of the client sees one version of each site
 
+Component: library. Status: current.
+
 Bug W5.
 
 **Showed.** With a publication in the middle of a call, `cross_validate` fitted on one version and validated on the next (an AUC of 0.14 for 0.86),

@@ -1,5 +1,7 @@
 # The end of a sequence
 
+Component: language. Status: current.
+
 **Problem (W6).** `seq(0.1, 0.6, 0.1)` had five values, and a loop over it five turns.
 
 **Cause.** We had copied half of SystemDS's rule for the length. It also adds one if the next value does not pass the end.

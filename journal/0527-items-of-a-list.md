@@ -1,5 +1,7 @@
 # Items of a list
 
+Component: language. Status: current.
+
 **Problem (W7).** `names[j] == "c3"` was never true, and `X[, names[2]:names[4]]` and `L["a":"c"]` lost their ends.
 
 **Cause.** Indexing a list gives a list, and that was compared by its printed form, which ends in a line break. Two branches of indexing never looked

@@ -1,5 +1,7 @@
 # The stability index of cohorts that hardly overlap
 
+Component: library. Status: current.
+
 Bug W8.
 
 **Showed.** Incomes that differed twelvefold had a `psi` of 0. So did any cohort too small to divide.

@@ -1,5 +1,7 @@
 # Infinite and far values stay in their bins
 
+Component: library. Status: current.
+
 Bug W9.
 
 **Showed.** A histogram of a column with -inf held 14,061 of 20,000 rows, and `woe` and `validate` lost the same rows. With +inf, or a code of

@@ -1,5 +1,7 @@
 # Values that have not arrived
 
+Component: language. Status: current.
+
 **Problem (W10).** An idle `if` changed the result of a later `ifelse`, `seq(1, k)` or `max` of a constant matrix.
 
 **Cause.** Each had a second implementation for an operand that was still pending, with other rules.

@@ -1,5 +1,7 @@
 # A signature for each built-in
 
+Component: language. Status: current.
+
 **Problem (W11).** `pnorm(1.96, 0, 1, FALSE)` gave the lower tail, `pexp(1, 3)` ignored its rate, `min(v, na.rm=TRUE)` was `min(v, 1)`, `cbind(a,
 x=b)` swapped its columns, and `quantile(v, 95)` was the maximum.
 

@@ -1,5 +1,7 @@
 # The position of an extreme
 
+Component: language. Status: current.
+
 **Problem (W12).** `rowIndexMax` and `rowIndexMin` picked a missing first column, and skipped any other.
 
 **Cause.** The search began with the first cell as the best, and nothing beats NaN. The sites, the centre and the reference each had a copy.

@@ -1,5 +1,7 @@
 # Unlisted differences from SystemDS
 
+Component: language. Status: current.
+
 **Problem (W13).** Holes in the mask of `upper.tri`; indices and sizes rounded up from just below a whole number; a `for` from a fraction; a weighted
 variance with a total below 2; one column of counts for a wide target; `eigen` of a matrix 9e-9 from symmetric; whole numbers beyond 2^53. Also, `run
 --pooled` gave an empty cohort a row, and `svd(t(X))` other signs.

@@ -1,5 +1,7 @@
 # F and t on billions of rows
 
+Component: language. Status: current.
+
 **Problem (W14).** `pf` was off by 2.7e-8 with 2.1 billion degrees of freedom, `qt` by 2.7e-4 near its median and without bound in its far tail, and a
 tiny `df` was `INTERNAL`.
 

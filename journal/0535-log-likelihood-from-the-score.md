@@ -1,5 +1,7 @@
 # The log-likelihood is taken from the score
 
+Component: library. Status: current.
+
 Bug W15.
 
 **Showed.** With scores over 37 `log_likelihood` gave -272,220 for -33,113, and `log_loss` was off alike.

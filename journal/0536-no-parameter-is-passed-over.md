@@ -1,5 +1,7 @@
 # An estimator uses each parameter or refuses it
 
+Component: library. Status: current.
+
 Bug W16.
 
 **Showed.** `LogisticRegression(penalty="l2", l1_ratio=0.9)` fitted an elastic net.

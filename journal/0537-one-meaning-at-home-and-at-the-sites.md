@@ -1,5 +1,7 @@
 # An expression or a model means the same at home as at the sites
 
+Component: library. Status: current.
+
 Bug W17.
 
 **Showed.** `ltv // 0.1` was 10 at the sites and 9 at home. `N/A` was missing at the sites and the first level at home. `isna(log(debt))` missed the

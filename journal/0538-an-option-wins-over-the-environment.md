@@ -1,5 +1,7 @@
 # An option wins over the environment (W18)
 
+Component: operations. Status: current.
+
 **How it showed.** With `LARKSPUR_API` set, `run --dir trial` ran on the other consortium, without a word.
 
 **Cause.** The variables were the options' defaults, so the command could not tell which had been given.

@@ -1,5 +1,7 @@
 # A pooled run orders and pairs rows as a cluster does (W19)
 
+Component: joins. Status: current.
+
 **How it showed.** `run --pooled` gave other means for a range of rows, joined datasets with different keys by position, gave an empty
 cohort one row, and gave `svd(t(X))` other signs.
 

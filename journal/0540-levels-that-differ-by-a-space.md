@@ -1,5 +1,7 @@
 # Levels that differ by a space (W20)
 
+Component: import. Status: current.
+
 **How it showed.** With the levels `own`, `own `, `rent` and `parents`, every count was another level's, or zero.
 
 **Cause.** Levels are stripped, as cells are, and a code was the number of different levels so far.

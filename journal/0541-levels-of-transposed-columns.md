@@ -1,5 +1,7 @@
 # Levels of transposed columns, and dates in digits
 
+Component: language. Status: current.
+
 **Problem (W21).** `t(home) == t(parents)` compared the codes of different words, and a date column could be compared with 20200101, which was taken
 for days since 1970.
 

@@ -1,5 +1,7 @@
 # Every loop is stepped (R1)
 
+Component: accuracy. Status: superseded by [1631](1631-read-the-rule-from-the-errors.md).
+
 **How it showed.** After a logistic descent on a cohort in which one dummy is all zero, `sum(w != 0)` was one too high. The coefficient was -2.8e-12, where every
 engine has exactly 0, and the job vouched for 2e-16.
 

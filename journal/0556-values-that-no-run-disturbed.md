@@ -1,5 +1,7 @@
 # Four kinds of value that no perturbed run disturbed (R6)
 
+Component: accuracy. Status: current.
+
 **How it showed.** The fuzzer's seeds 4058040, 3213487, 4049099 and 4093992 were returned, and wrong. Every run, amplified or not, had the script's own value, so more runs would not have helped.
 
 | Cause | Example | Fix |

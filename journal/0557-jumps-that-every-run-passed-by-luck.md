@@ -1,5 +1,7 @@
 # Rounding decided a jump, a pole or a clamp, and every run agreed by luck (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** Of 1,500 short scripts that give a value which is zero but for rounding to `sign`, `d / d`, `max(d * 1e16, 0.5)` and the like, 53 were returned and wrong at `0783a52b`,
 and 32 after [R6](0556-values-that-no-run-disturbed.md). So were the fuzzer's seeds 3675443, 4037595, 4022286 and 3639787.
 

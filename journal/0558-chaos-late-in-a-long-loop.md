@@ -1,5 +1,7 @@
 # Chaos that began after 2,048 turns was not seen (R8)
 
+Component: accuracy. Status: current.
+
 **How it showed.** A loop that was calm for 2,100 turns, then chaotic, and then settled on one of two values, was returned whenever its one or two perturbed runs settled on the same.
 
 **Cause.** `Waypoints` kept an operation's first 2,048 values and no more. So it never saw the runs part, and no further runs were added.

@@ -1,5 +1,7 @@
 # Rewrites that changed the value (R9)
 
+Component: accuracy. Status: current.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | `sum(cbind(X, gaps) * cbind(Z, zeros))` was a number, not NaN | `Bilinear` dropped a term that meets only zeros | such a term gets a table of its own, which shows its gaps |

@@ -1,5 +1,7 @@
 # Terms that cancel across sites (R10)
 
+Component: accuracy. Status: current.
+
 **How it showed.** With a lender's `stamp` near 1.7e12 and a partner's `delay`, `var((stamp + delay) - stamp)` was off by 1e-6 and vouched for to 1e-13. Two sites'
 sums that rounded to the same double differed by exactly 0.
 

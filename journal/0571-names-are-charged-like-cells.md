@@ -1,5 +1,7 @@
 # Names are charged like cells
 
+Component: jobs. Status: current.
+
 **Bug H1.** A script gave its outputs long names for their rows, and exhausted the heap of each leader in turn.
 
 **Cause.** The count of a run's memory saw a matrix's cells and not its names. A job's report was spelt out as JSON before its

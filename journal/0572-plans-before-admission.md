@@ -1,5 +1,7 @@
 # H2: one script ran a site out of memory, and other jobs then hung there
 
+Component: scan. Status: current.
+
 **How it showed.** A factor of 20 by 2,000 on 100 segments, or 30 sums of 200 steps on 8,192 columns. The link dropped again and again, and later jobs
 that asked for the same sums waited for ever.
 

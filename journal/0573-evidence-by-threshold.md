@@ -1,5 +1,7 @@
 # H3: column means by segment killed a site
 
+Component: scan. Status: current.
+
 **How it showed.** Twelve jobs with 100 small segments of 400 columns each, or one at a threshold of 500, exhausted the heap.
 
 **Cause.** A `Variety` holds up to a threshold of values until it has seen enough. There was one for each column, thread and cohort, and each was charged 96 bytes whatever the threshold.

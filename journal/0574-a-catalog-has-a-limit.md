@@ -1,5 +1,7 @@
 # A site's catalog has a limit
 
+Component: store. Status: current.
+
 **Bug H4.** One site published a schema of 4 MB. Every leader's term then ended within a second, and all jobs failed.
 
 **Cause.** A leader puts each site's announcement in one entry of the ledger. Ratis refuses an entry over 4 MiB, a failed

@@ -1,5 +1,7 @@
 # A new site holds nothing until it speaks
 
+Component: ledger. Status: current.
+
 **Bug H5.** A site was added to `sites` before it was up, and every submission got 503 for as long as it stayed away.
 
 **Cause.** Any site may hold a part of any dataset, so there was no catalog until every listed site had announced once.

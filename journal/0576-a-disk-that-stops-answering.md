@@ -1,5 +1,7 @@
 # A disk that stops answering
 
+Component: store. Status: current.
+
 **Bug H6.** With a site's or its workers' disks stalled, jobs hung and the site counted as healthy. With every worker's disk full, each
 pass waited 21 s before the gateway took it.
 

@@ -1,5 +1,7 @@
 # A running job claims its version
 
+Component: jobs. Status: current.
+
 **Bug H8.** A site published during a job, and then restarted or had no leader for three minutes. The job failed with `VERSION_UNAVAILABLE`.
 
 **Cause.** After a restart only a step pinned the version again, and the job might be working elsewhere. And a step that found its version

@@ -1,5 +1,7 @@
 # Only silence that somebody listened to counts
 
+Component: jobs. Status: current.
+
 **Bug H9.** After two minutes without a leader, a site that was away for 20 s failed its jobs with `SITE_UNREACHABLE`.
 
 **Cause.** A new leader added all the time since its predecessor's last record to a site's silence, even if it had itself been down or cut off.

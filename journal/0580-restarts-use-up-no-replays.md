@@ -1,5 +1,7 @@
 # Restarts use up no replays
 
+Component: jobs. Status: current.
+
 **Bug H10.** Restarting three sites in turn failed a very long loop that carries a vector, with `LIMIT_EXCEEDED`.
 
 **Cause.** A round trip had three replays for all its sites, whatever had cost them their values. The last sent every site the whole recipe, which was too large.

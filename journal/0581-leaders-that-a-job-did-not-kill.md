@@ -1,5 +1,7 @@
 # Leaders that a job did not kill
 
+Component: jobs. Status: current.
+
 **Bug H11.** If 21 leaders in a row died before the sites had rebuilt a loop's vector, the job failed with `LIMIT_EXCEEDED`.
 
 **Cause.** Every leader under which a job stored no reply was held against it, though it had only waited. And each new term freed the vectors.

@@ -1,5 +1,7 @@
 # Short jobs on overloaded cores
 
+Component: jobs. Status: current.
+
 **Bug H12.** Short jobs that did not need an unreachable site outlasted its outage. [0410](0410-a-third-final-check.md) has the runs.
 
 **Cause.** A short loop stopped being urgent from about its eleventh step. Urgent passes slowed down for long jobs that would never join them.

@@ -1,5 +1,7 @@
 # One outage for each pair of sites
 
+Component: joins. Status: current.
+
 Bug H13.
 
 **How it showed.** With one lender's way to a partner down, 56 of 60 jobs had not ended after 150 s, and a product of two other sites waited behind them.

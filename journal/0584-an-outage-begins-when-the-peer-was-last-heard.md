@@ -1,5 +1,7 @@
 # An outage begins when the peer was last heard
 
+Component: joins. Status: current.
+
 Bug H14.
 
 **How it showed.** An outage of 16 s, 110 s into a masked build, failed its job with `SITE_UNREACHABLE`.

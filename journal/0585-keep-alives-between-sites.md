@@ -1,5 +1,7 @@
 # Keep-alives between sites
 
+Component: joins. Status: current.
+
 Bug H15.
 
 **How it showed.** Beside six loops, a masked product was begun 32 times and then failed with `SITE_UNREACHABLE`, though no link had failed.

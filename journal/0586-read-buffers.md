@@ -1,5 +1,7 @@
 # H16: a site passed its memory limit through buffers that nobody paid for
 
+Component: scan. Status: current.
+
 **How it showed.** 22 datasets in one pass took a site to 1,455 MiB of the 1,088 allowed, and masked products on three wide tables took one to 1,244.
 
 **Cause.** Each scan thread and each cursor kept a block and a panel for every dataset, outside the heap. They only grew, and no account knew of them.

@@ -1,5 +1,7 @@
 # H17: replies that were read slowly, or never, filled a coordinator's heap
 
+Component: jobs. Status: current.
+
 **How it showed.** A thousand unread replies or slow downloads of one analyst gave an `OutOfMemoryError` at 1 or 2 GB.
 
 **Cause.** A reply was written after its request's place had been given back, and neither replies, downloads nor the bodies of requests were charged to anyone.

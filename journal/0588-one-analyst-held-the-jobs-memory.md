@@ -1,5 +1,7 @@
 # H18: one analyst's long jobs held all the memory for jobs
 
+Component: jobs. Status: current.
+
 **How it showed.** A job of half a second waited for memory for over a minute, beside another analyst's 100 slow jobs of 8 MB each.
 
 **Cause.** `JobMemory` knew no analysts. One analyst's jobs took the room for large jobs, the third that is kept for small ones, and the overdraft.

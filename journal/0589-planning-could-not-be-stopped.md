@@ -1,5 +1,7 @@
 # H19: planning went on after its limit, and its memory was charged to nobody
 
+Component: jobs. Status: current.
+
 **How it showed.** A coordinator still used a core long after it had refused a script for taking 60 s to plan, or after the job was cancelled. Planning
 400 iterations on a factor of 400 by 1,000 filled a heap of 1 GB.
 

@@ -1,5 +1,7 @@
 # A job waits for its thread
 
+Component: jobs. Status: current.
+
 **Bug H20.** The system refused the coordinator a thread for a moment. The jobs that met that stayed queued for 48 hours, and
 submitting or cancelling them gave 500.
 

@@ -1,5 +1,7 @@
 # A leader gets past a forgotten fence
 
+Component: jobs. Status: current.
+
 **Bug H21.** A lone coordinator once led with its clock eight hours ahead, and its machine was then replaced. The sites
 ignored the new one, and every job failed as `SITE_UNREACHABLE`, until its clock had caught up.
 

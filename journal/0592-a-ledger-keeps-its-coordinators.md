@@ -1,5 +1,7 @@
 # H22: going from one coordinator to three hung, with no error
 
+Component: ledger. Status: current.
+
 **How it showed.** The first coordinator began hundreds of leader terms a minute, and no request was answered.
 
 **Cause.** Ratis kept its stored group of one, while the coordinator counted the three in its settings.

@@ -1,5 +1,7 @@
 # A reply that stops halfway (H24)
 
+Component: jobs. Status: current.
+
 **How it showed.** `run` and `fetch` waited for ever when a connection went silent in the middle of an output.
 
 **Cause.** The HTTP client's timeout ends with the headers.

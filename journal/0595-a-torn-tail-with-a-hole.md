@@ -1,5 +1,7 @@
 # A torn tail with a hole in it
 
+Component: ledger. Status: current.
+
 Bug H25.
 
 **How it showed.** On a disk laid out as a power cut may leave it, with an early page of the last write lost and a later one kept, the

@@ -1,5 +1,7 @@
 # Only the policy stops an analyst
 
+Component: disclosure. Status: current.
+
 Bug S1.
 
 **How it showed.** Under the policy that the documents gave, `colSums(2^20 * age + min(1e9 * spikes, income))` carried 1,000 incomes, each as a sum's

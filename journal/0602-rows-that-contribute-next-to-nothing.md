@@ -1,5 +1,7 @@
 # Rows that contribute next to nothing
 
+Component: disclosure. Status: current.
+
 Bug S2.
 
 **How it showed.** `sum(income * sigmoid(500 * (score - c)))` left as the sum over four rows, and the log said 94. A hinge with `1e-30 * score`

@@ -1,5 +1,7 @@
 # A step names its script
 
+Component: disclosure. Status: current.
+
 Bug S3.
 
 **How it showed.** A job opened under `"*"` went on after the site was restarted with approvals only. It used the shapes of somebody else's

@@ -1,5 +1,7 @@
 # Approving scripts on text and dates
 
+Component: disclosure. Status: current.
+
 Bug S4.
 
 **How it showed.** `larkspur approve` gave `SCRIPT_ERROR` for `X[, "home"] == "rent"` and for comparisons with dates, which run under `"*"`.

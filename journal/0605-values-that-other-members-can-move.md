@@ -1,5 +1,7 @@
 # Values that other members can move
 
+Component: disclosure. Status: current.
+
 Bug S5.
 
 **How it showed.** A site approved the incomes above the mean score. A rival published data that moved the mean past one of the site's borrowers, and read

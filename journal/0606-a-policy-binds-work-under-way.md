@@ -1,5 +1,7 @@
 # A policy binds work that is under way
 
+Component: disclosure. Status: current.
+
 Bug S6.
 
 **How it showed.** An owner withdrew a dataset, or raised the threshold, and the site went on to send 16 MB of masked rows and its share. An ordinary step

@@ -1,5 +1,7 @@
 # S7: strangers could use up a port
 
+Component: operations. Status: current.
+
 **How it showed.** 64 idle connections with no certificate shut the other coordinators out of a ledger's port, and could prevent an election.
 
 **Cause.** The port counted connections before their handshake, and turned the newest away. The API stopped accepting at 16,384, whoever held them. The

@@ -1,5 +1,7 @@
 # S8: a node's state is private to its user
 
+Component: operations. Status: current.
+
 **How it showed.** Under the usual umask, every local user could read a site's rows, a worker's blocks and a coordinator's results.
 
 **Cause.** Files and folders were made with the umask's modes.

@@ -1,5 +1,7 @@
 # `skip` holds without a list of columns (S9)
 
+Component: import. Status: current.
+
 **How it showed.** With the schema `{"skip": ["national_id"]}`, the column was served after `cluster up`, and after a later publication.
 
 **Cause.** A schema without `columns` was taken for none when it was saved, drafted over, or carried to the next version.

@@ -1,5 +1,7 @@
 # `token` keeps every change, and the file's owner (S10)
 
+Component: operations. Status: current.
+
 **How it showed.** `token` left a file that the coordinators could not read, replaced a link in place of its target, and lost changes
 that were made at the same time, revocations among them.
 

@@ -1,5 +1,7 @@
 # A removed site that served on (S11)
 
+Component: operations. Status: current.
+
 **How it showed.** The guide said to take a site's name out of `sites`. The site went on serving, and its rows were in every result.
 
 **Cause.** The list was read only at the start.

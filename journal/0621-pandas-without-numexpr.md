@@ -1,5 +1,7 @@
 # The tests do not depend on whether numexpr is installed
 
+Component: testing. Status: current.
+
 Bug P1.
 
 **Showed.** `test_a_scorecard_on_weights_of_evidence` failed with `unknown type object` wherever numexpr was installed, as Debian's pandas recommends.

@@ -1,5 +1,7 @@
 # Nodes that served nothing, and were called sound (P2)
 
+Component: operations. Status: current.
+
 **How it showed.** `/health` said 200, and `doctor` exited 0, at a site that could not store its fence, that every coordinator turned away, or whose
 certificate had expired. `doctor` also passed a coordinator whose certificate lacked the host that clients dial.
 

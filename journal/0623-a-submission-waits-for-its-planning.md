@@ -1,5 +1,7 @@
 # A submission waits for its planning
 
+Component: jobs. Status: current.
+
 Bug P3.
 
 **Showed.** Of 79 scripts sent at once to a healthy coordinator, 39 raised `Unavailable`, and 27 of those then ran. Sending them again ran them twice.

@@ -1,5 +1,7 @@
 # Failures that wait for a use
 
+Component: language. Status: current.
+
 **Problem (P4).** Against the guide, an unused value could fail a job, `ifRefused` did not catch `table`, `aggregate` or `svd`, a 1 x 1 matrix did not
 fill a matrix, and a `read` beyond a wrong guess made `fold` unclear.
 

@@ -1,5 +1,7 @@
 # P5: an unlisted limit of 32 datasets gave INTERNAL
 
+Component: jobs. Status: current.
+
 **How it showed.** An aggregate of 36 datasets was refused by the site as malformed.
 
 **Cause.** Only the site's decoder knew its limits on datasets, parts, columns and filters.

@@ -1,5 +1,7 @@
 # The accuracy check's copies of a masked product are priced
 
+Component: joins. Status: current.
+
 Bug P6.
 
 **How it showed.** `t(log(Z)) %*% y` was priced at 2.1 MB of masked rows, and sent 10.6 MB.

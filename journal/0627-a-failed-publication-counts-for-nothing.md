@@ -1,5 +1,7 @@
 # A failed publication counts for nothing (P7)
 
+Component: store. Status: current.
+
 **How it showed.** A publication failed at its last write. The next export, with one correction more, was refused under rule 7
 against data that had never been served.
 

@@ -1,5 +1,7 @@
 # Mean keys beyond a double
 
+Component: import. Status: current.
+
 Bug P8.
 
 **How it showed.** Two lenders with unbroken ranges of 19-digit keys got `KEY_MISMATCH` in a masked product.

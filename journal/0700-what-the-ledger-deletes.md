@@ -1,5 +1,7 @@
 # Where the ledger deletes, truncates or replaces a file
 
+Component: ledger. Status: current.
+
 L1, L4, L5 and L6 each removed something on too little evidence. These are all the places that are left, Ratis's included.
 
 | Where | What | Why it is safe |

@@ -1,5 +1,7 @@
 # A snapshot spread the leader's damage
 
+Component: ledger. Status: current.
+
 **How it showed.** In a run of random cuts, wipes and flipped bytes under load, one byte of a pack was flipped at one coordinator. It came to lead, and the other two lost their disks,
 one after the other, before its next scrub. All three then had the damaged piece, and that result could not be read.
 

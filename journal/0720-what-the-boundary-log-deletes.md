@@ -1,5 +1,7 @@
 # What the boundary log deletes, and why each is safe
 
+Component: operations. Status: current.
+
 Every place in `site.boundary` that deletes, truncates or replaces a file, after L8, L9, L10 and H25.
 
 | Where | What | Why it is safe |

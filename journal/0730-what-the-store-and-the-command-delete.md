@@ -1,5 +1,7 @@
 # What the store and the command delete, truncate or replace
 
+Component: store. Status: current.
+
 Each place, and why it loses nothing that was confirmed. `0507`, `0512`, `0513` and `0610` have those that were not safe.
 
 | In the store | What | Why it is safe |

@@ -1,5 +1,7 @@
 # Two flaws of a fit without a Hessian
 
+Component: library. Status: current.
+
 **Showed.** Exactly collinear columns got one of their many solutions, where a fit with a Hessian is refused. And a label near 1e6 left the slopes off
 by 2e-8.
 

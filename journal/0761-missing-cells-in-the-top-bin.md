@@ -1,5 +1,7 @@
 # Missing cells in the top bin are not high values
 
+Component: library. Status: current.
+
 **Showed.** With a column missing in half of one lender's rows and in five of another's, the median was given, and imputed, as the value at the 75th
 percentile. The bounds were right.
 

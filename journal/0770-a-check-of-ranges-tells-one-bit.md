@@ -1,5 +1,7 @@
 # What a check of ranges tells of single rows
 
+Component: disclosure. Status: current.
+
 **The problem.** The ranges of [R7](0557-jumps-that-every-run-passed-by-luck.md) need the sites, since a tie may lie in one row. But then so does a kink's width:
 in `sum(y * (x > t))` it is the `y` of the rows at `t`. So it cannot be released, not even as an aggregate.
 

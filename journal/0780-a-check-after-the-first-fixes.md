@@ -1,5 +1,7 @@
 # A check after the first fixes
 
+Component: testing. Status: record.
+
 An independent checker ran against commit `181a9a18`. Every node was its own process. It recorded all requests, replies,
 faults and boundary logs, and then judged that record against the promises, with NumPy on the pooled rows as the oracle.
 Each run had three lenders, a partner, 12,000 rows, 80 ms links and, unless it says otherwise, three coordinators. Each

@@ -1,5 +1,7 @@
 # A leader that stepped down freed its jobs' versions
 
+Component: jobs. Status: current.
+
 **How it showed.** In an independent check, a leader whose disk refused writes gave way without dying. A site that had published 25 s earlier deleted the version that
 20 running jobs had pinned, and the next leader began them all again. The answers were right.
 

@@ -1,5 +1,7 @@
 # Older segments that are lost under a running site
 
+Component: operations. Status: current.
+
 Follows L9.
 
 **How it showed.** Both folders of a log of several segments were deleted, or swapped for an earlier copy, while lines were written. The site put

@@ -1,5 +1,7 @@
 # A list under `skip` that was not read
 
+Component: import. Status: current.
+
 Follows S9 and L13.
 
 **How it showed.** A column under `skip` was imported if its schema was named `loan.schema.json`, `loans.json` or `schema.json`, or misnamed in any

@@ -1,5 +1,7 @@
 # A salvage left out results that were whole
 
+Component: ledger. Status: current.
+
 A second reading of the fix to L6, and its meeting with that of L2.
 
 **How it showed.** After `accept-loss`, a job that had merely been waiting in the queue at the damaged entry lost its acknowledged result and ran again,

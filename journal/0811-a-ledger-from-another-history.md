@@ -1,5 +1,7 @@
 # A ledger from another history could be taken back
 
+Component: ledger. Status: current.
+
 A second reading of the fix to L4.
 
 **How it showed.** In a test. An earlier release sets all three ledgers aside, and the operator begins anew but keeps those folders. Later one coordinator

@@ -1,5 +1,7 @@
 # Sums that do not fit in one pass
 
+Component: scan. Status: current.
+
 **Caused by the fix for H3.** Twelve column means of functions of 400 columns, at a site whose threshold is 500, had completed and
 now gave `LIMIT_EXCEEDED`.
 

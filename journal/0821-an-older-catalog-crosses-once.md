@@ -1,5 +1,7 @@
 # An older catalog crosses a link once
 
+Component: jobs. Status: current.
+
 **A sibling of H4.** A site with a catalog of 2.7 MB published while 200 jobs ran, and then the leader died. The site's link fell 256 MiB behind
 and was closed, again and again. No job ended in 140 s, not even a new small one, and none of them read the large dataset.
 

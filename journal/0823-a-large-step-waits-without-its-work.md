@@ -1,5 +1,7 @@
 # A large step waits without its work
 
+Component: scan. Status: current.
+
 **Found when H16 was tried again.** Forty products with factors of 11 to 28 MB waited for room at one site. Each was sent again every few seconds, up to 600 MB for one job.
 Small steps and beats queued behind them for 13 to 19 s. The site often stood idle, since the step that it had put memory aside for was still in that queue.
 

@@ -1,5 +1,7 @@
 # Quantiles in a bin that one lender's few rows keep whole
 
+Component: library. Status: current.
+
 Siblings of bugs W2 and W9.
 
 **Showed.** Where a small lender had low values and five missing cells, the median of a column was given, and imputed, as -3.85 for -0.71. Where it had

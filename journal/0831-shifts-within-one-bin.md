@@ -1,5 +1,7 @@
 # The stability index of a shift within one bin
 
+Component: library. Status: current.
+
 A sibling of bug W8.
 
 **Showed.** One product took another's place in three tenths of the rows, and `psi` was 0.0001, with no warning.

@@ -1,5 +1,7 @@
 # Rows that infinities leave without a score
 
+Component: library. Status: current.
+
 A sibling of bugs W9 and W17.
 
 **Showed.** On rows where one column was +inf and another -inf, `predict` raised an error, while `score` counted them as wrong and `log_likelihood`

@@ -1,5 +1,7 @@
 # The command waits for its script's planning
 
+Component: jobs. Status: current.
+
 Bug P3, which [0623](0623-a-submission-waits-for-its-planning.md) mended for Python.
 
 **Showed.** `larkspur run` reported that no coordinator answers while a busy leader had yet to plan its script, and the job then ran.

@@ -1,5 +1,7 @@
 # Winsorizing that clips nothing
 
+Component: library. Status: current.
+
 A sibling of bug W9.
 
 **Showed.** On a cohort of 225 rows, `winsorize=0.1` gave the same coefficients as no winsorizing, and said nothing.

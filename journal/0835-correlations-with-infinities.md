@@ -1,5 +1,7 @@
 # Correlations with infinities
 
+Component: library. Status: current.
+
 A sibling of bug W9.
 
 **Showed.** `correlation` was NaN for a column with stored infinities, where pandas skips those rows.

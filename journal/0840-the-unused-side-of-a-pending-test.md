@@ -1,5 +1,7 @@
 # The unused side of a test that has not arrived
 
+Component: language. Status: current.
+
 **Problem (W10).** `ifelse(k > 0, A, B)` failed with `B` if `k` was still on its way, and gave `A` if it had arrived. Inside `ifRefused` that was a wrong answer: the
 fallback in place of `A`. `&` and `|` did the same.
 

@@ -1,5 +1,7 @@
 # Dates in digits, wherever they meet a date
 
+Component: language. Status: current.
+
 **Problem (W21, P4).** 20200101 was still taken for days since 1970 in a 1 x 1 matrix such as `cutoffs[j, 1]`, and in `outer`, `min`, `max`, `replace` and `contains`.
 `outer` also compared codes of different levels. And the check was an effect of the run, so a failed threshold ended the job even if unused, or inside `ifRefused`.
 

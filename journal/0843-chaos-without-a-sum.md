@@ -1,5 +1,7 @@
 # Chaos without a sum, and squares
 
+Component: accuracy. Status: current.
+
 **Problem (R8, R6).** After 200 turns of `z = sin(3.14 * z)`, a result that the chaos picked was returned on 5 of 20 tables. `sign(sqrt(m) ^ 2 - m)` was returned on 4, where
 `sqrt(m) * sqrt(m)` was refused on all.
 

@@ -1,5 +1,7 @@
 # Ranges after a solver were too wide (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** With a raw column of years, `mean(X %*% b > 0.2)` and `round(1000 * X %*% b)` were refused after a least-squares fit: 3 of 13 such scripts on 1.2 million rows.
 
 **Cause.** A range bounds each coefficient by itself, so the scores' ranges did not know that the coefficients' errors cancel. They were 25,000 times too wide.

@@ -1,5 +1,7 @@
 # Jumps that passed the ranges by way of a loop or a whole sum (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** 1,250 short scripts on ties were wrapped in loops in five ways. Four were returned and wrong, and 15 were right only by luck. Now none is either, and none of their 262 stable controls is refused.
 
 | Cause | Example | Fix |

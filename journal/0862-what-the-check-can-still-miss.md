@@ -1,5 +1,7 @@
 # What the accuracy check can still miss, and why (R7)
 
+Component: accuracy. Status: current.
+
 Each has a script in `KnownRoundingMissesTest`, which is expected to fail.
 
 | Miss | Why it stays |

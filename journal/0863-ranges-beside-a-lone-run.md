@@ -1,5 +1,7 @@
 # An aggregate's range was too narrow beside a lone perturbed run (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** After a long loop, `d = mean(x * (y - X %*% b))` of a least-squares fit was given to `1 / d` and a clamp. The result was returned on 43 of 300 tables, though `d` is only rounding.
 
 **Cause.** An aggregate's range is measured by the perturbed runs. On 39 of those tables the run had its answer before the script had asked, so it was compared with nothing and `d` passed for exact.

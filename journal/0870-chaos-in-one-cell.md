@@ -1,5 +1,7 @@
 # Chaos in one cell, and without a sum (R8)
 
+Component: accuracy. Status: current.
+
 **How it showed.** A result that chaos picks was returned if the chaos was in one small cell beside large ones, or in a loop of only products, quotients, `min` and `max`.
 
 **Cause.** `Waypoints` measures a matrix as a whole, and hears only of sums and functions.

@@ -1,5 +1,7 @@
 # The run with zeros starts early
 
+Component: accuracy. Status: current.
+
 **How it showed.** Once `MoveWeights` was deleted ([0559](0559-rewrites-that-changed-the-value.md)), the modellers' descent with class weights took 41 round trips, where 23 are expected.
 
 **Cause.** Under balanced weights, the intercept's first gradient is zero but for rounding. `NoisyAggregates` then asks for one more run, which started

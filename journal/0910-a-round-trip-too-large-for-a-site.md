@@ -1,5 +1,7 @@
 # H2, again: a round trip that was too large for a site was refused whole
 
+Component: scan. Status: current.
+
 **How it showed.** After [the fix to H2](0572-plans-before-admission.md), a loop on a product of 2,000 by 313 cells, which used to run, failed with `LIMIT_EXCEEDED`
 or `NUMERICALLY_UNSTABLE`.
 

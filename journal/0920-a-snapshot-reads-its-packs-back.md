@@ -1,5 +1,7 @@
 # A snapshot reads its packs back
 
+Component: ledger. Status: superseded by [1545](1545-the-ledger-in-a-database.md).
+
 The gap that `0700` left.
 
 **How it showed.** A byte of a pack was damaged before the next snapshot. That snapshot let the log go, which had the only sound copy at a lone coordinator.

@@ -1,5 +1,7 @@
 # L6: a lone coordinator keeps a spare of its log and its image
 
+Component: ledger. Status: superseded by [1700](1700-a-lone-coordinators-second-copy.md).
+
 **How it showed.** One damaged byte in a job's acceptance lost that job, though its result was whole. One in the snapshot's image lost every job under it.
 
 **Cause.** What says whose the results are, and where they lie, was on the disk once.

@@ -1,5 +1,7 @@
 # L1: coordinators compare their jobs
 
+Component: ledger. Status: current.
+
 **How it showed.** A ledger that an earlier release had fed entries which never committed, and that had since taken a snapshot over them, looked sound for ever.
 
 **Cause.** Raft compares logs, and takes the state under a snapshot on trust.

@@ -1,5 +1,7 @@
 # L9: lost segments no longer look archived
 
+Component: operations. Status: current.
+
 **How it showed.** Old segments vanished from both copies of a log, while the site was down or its open segment was untouched. The site served on, and only audits failed.
 
 **Cause.** The site kept no record of what it had archived (`0290`), since a wrong record might have licensed a deletion.

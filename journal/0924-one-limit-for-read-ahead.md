@@ -1,5 +1,7 @@
 # H16: one limit for all read-ahead
 
+Component: store. Status: current.
+
 **How it showed.** By reading the code. Each table that was too large for the page cache kept up to 16 blocks outside the heap, for as long as it was open: 50 MiB at 400 columns, and more for wider ones.
 
 **Cause.** Each `DirectReader` had buffers of its own, limited in number and not in bytes.

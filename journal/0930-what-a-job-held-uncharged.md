@@ -1,5 +1,7 @@
 # H18, again: one analyst's running jobs filled the heap with what was charged to nobody
 
+Component: jobs. Status: current.
+
 **How it showed.** A second reader submitted long loops as one analyst. With a script of 250,000 characters, 17 jobs held 600 MB of a heap of 1 GB. With one
 matrix of 1.8 MB each, 118 jobs filled a heap of 512 MB: the coordinator met `OutOfMemoryError`s, and refused a submission for them.
 

@@ -1,5 +1,7 @@
 # S7, again: strangers' connections took most of a heap
 
+Component: operations. Status: current.
+
 **How it showed.** 2,040 callers with no token asked for `/openapi.yaml` many times and read nothing. That took 375 MB of a heap of 512 MB, and the jobs' accounts knew nothing of it.
 
 **Cause.** Half of it was Jetty's cache of headers, of 100 KB for each connection.

@@ -1,5 +1,7 @@
 # Tests that could take each other's ports
 
+Component: testing. Status: current.
+
 **How it showed.** `JobLimitsTest` once could not restart a coordinator, since port 10937 was in use.
 
 **Cause.** Each of the build's JVMs was meant to have a range of ports, chosen by its fork's number. Maven replaced `${surefire.forkNumber}` with nothing before

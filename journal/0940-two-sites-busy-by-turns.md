@@ -1,5 +1,7 @@
 # Two sites that were busy by turns
 
+Component: joins. Status: current.
+
 Found in a review of the fix for H15 ([0585](0585-keep-alives-between-sites.md)).
 
 **How it showed.** Two lenders and a partner each had room for one masked product, which read 5,100 columns on either side. The partner turned the second

@@ -1,5 +1,7 @@
 # Mean keys of older tables
 
+Component: store. Status: current.
+
 Bug P8, which [0628](0628-mean-keys-beyond-a-double.md) left open for tables that an earlier release imported.
 
 **How it showed.** After an upgrade, such a table's footer still lacked the rest of its mean key. Importing the same rows again did not help: a file is named after its content, and the old one is kept.

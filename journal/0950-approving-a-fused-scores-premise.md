@@ -1,5 +1,7 @@
 # Approving a fused score's premise
 
+Component: disclosure. Status: current.
+
 **How it showed.** Under an approval, `logistic-line-search` left `NOT_ADMITTED` lines in the boundary log, and started again without fusing.
 
 **Cause.** Since [0559](0559-rewrites-that-changed-the-value.md) the coefficients decide whether the premise holds the cells to 2^200, 2^10 or 0. A rehearsal makes the

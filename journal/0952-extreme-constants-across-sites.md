@@ -1,5 +1,7 @@
 # Extreme constants across sites (R9)
 
+Component: joins. Status: current.
+
 **How it showed.** With a lender's `x` and a partner's `z`, `sum(z * 1e-210 * 1e-190 * 1e300 * x)` was a number near 1e-99. In the script every row underflows to 0.
 
 **Cause.** `SplitFactors` and `HoistGram` regroup the factors of a summed product, and their premises bound only those that vary by row.

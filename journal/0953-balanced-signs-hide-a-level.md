@@ -1,5 +1,7 @@
 # Balanced signs hide a level (R10)
 
+Component: accuracy. Status: current.
+
 **How it showed.** With as many signs of 1 as of -1, a lender's time stamp and a partner's delay, `sum(signs * (stamp + delay))` was off by 1e-5.
 
 **Cause.** The script rounds each row at the stamp's size. A table models that by the other side's sum and norm. Here the sum is exactly 0, and a table of two

@@ -1,5 +1,7 @@
 # Only a coordinator that can vote helps to outvote another
 
+Component: ledger. Status: current.
+
 A risk that `0922` brought.
 
 **How it showed.** By reading the code. A coordinator that was still catching up after a lost disk gave its digest like any other. It could so help to set aside

@@ -1,5 +1,7 @@
 # The check of old segments looks again
 
+Component: operations. Status: current.
+
 Two gaps in `0923`.
 
 **How it showed.** A segment that was emptied or cut short in both copies, under a running site, was not missed until the next start.

@@ -1,5 +1,7 @@
 # A new attempt starts with an empty account
 
+Component: jobs. Status: current.
+
 **Found** by reading the fix to H8 ([0578](0578-a-pinned-version-is-claimed.md)). A large job that lost its version in mid-run failed with
 `LIMIT_EXCEEDED` in its second attempt, though either attempt alone had room.
 

@@ -1,5 +1,7 @@
 # The tries of a job that kills leaders
 
+Component: jobs. Status: current.
+
 **Bug H1, still open in part.** A job that meets an `OutOfMemoryError` fails at once. One that kills its leader in any other way gets over 20
 tries. If the leader dies inside a round trip, after the ledger has been told that the job waits, that try is not counted at all
 ([0581](0581-leaders-that-a-job-did-not-kill.md)). No script is known that does either.

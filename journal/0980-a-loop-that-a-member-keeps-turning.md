@@ -1,5 +1,7 @@
 # A loop that a member keeps turning
 
+Component: disclosure. Status: current.
+
 Bug S5, found again after [0605](0605-values-that-other-members-can-move.md).
 
 **How it showed.** `approve` saw no hazard in `v = x; while (mean(v) > 500) { v = v - 100 }; sum(x * (v > 0))`. A member that moves the mean sets

@@ -1,5 +1,7 @@
 # What the rule on negligible rows refuses
 
+Component: disclosure. Status: current.
+
 A second look at [0602](0602-rows-that-contribute-next-to-nothing.md), bug S2. Nothing in the gate changed.
 
 **Do the ways to a release agree?** Few columns in the gate's random tests lay near the new limit. `GateAgreementTest` now has tables of a few large rows

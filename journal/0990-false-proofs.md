@@ -1,5 +1,7 @@
 # The ranges proved results that rounding decides (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** Some 200 scripts were written so that rounding decides each. About 25 that `83747321` refused were returned once [a proof](../docs/accuracy.md#ranges) could overrule the perturbed runs.
 Below, `d` and `e` are zero here and not in every engine, and `u = 1 + d`.
 

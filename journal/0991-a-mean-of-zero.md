@@ -1,5 +1,7 @@
 # A normal distribution with the mean of residuals was refused (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** `qnorm(0.99, mean=mean(r), sd=sd(r))` of a fit's residuals was `NUMERICALLY_UNSTABLE`, and had completed before there were ranges.
 
 **Cause.** The mean was read as a parameter. A parameter leaves its range behind, so one that may be zero is refused, as a flag or a selection must be.

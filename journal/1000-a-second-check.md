@@ -1,5 +1,7 @@
 # A second check
 
+Component: testing. Status: record.
+
 An independent checker repeated [the first check](0780-a-check-after-the-first-fixes.md), and added the requests and faults behind the later fixes.
 Every node was its own process. It recorded all requests, replies, faults and boundary logs, and then judged that record against the promises, with NumPy on the pooled rows as the oracle.
 Each run in the table had three lenders, a partner, 12,000 rows, 80 ms links and, unless it says otherwise, three coordinators. Each published under load, and ended by

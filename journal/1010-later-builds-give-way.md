@@ -1,5 +1,7 @@
 # Later builds give way to one that waits for memory
 
+Component: joins. Status: current.
+
 Found in a review ([0940](0940-two-sites-busy-by-turns.md)).
 
 **How it showed.** A masked product that reads thousands of columns was turned away for as long as narrower ones kept taking the memory at one of its sites.

@@ -1,5 +1,7 @@
 # A pair's outage is timed across leaders
 
+Component: joins. Status: record.
+
 Bug H13, the part that [0583](0583-one-outage-for-each-pair-of-sites.md) left.
 
 **How it showed.** The leader was killed 100 s into an outage between two sites, and the next waited two minutes more.

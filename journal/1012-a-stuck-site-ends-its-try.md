@@ -1,5 +1,7 @@
 # A site that is stuck ends its own try
 
+Component: joins. Status: current.
+
 Bug H15, part of what [0585](0585-keep-alives-between-sites.md) left.
 
 **How it showed.** A site whose gate never answered went on sending keep-alives, and held the build and its peer's memory until the job was cancelled.

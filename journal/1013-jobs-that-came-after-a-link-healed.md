@@ -1,5 +1,7 @@
 # Jobs that came after a link had healed
 
+Component: joins. Status: current.
+
 Found by [the second check](1000-a-second-check.md), in the fix to H13.
 
 **How it showed.** The link between two sites was down for 140 s. Four masked jobs that were submitted up to 4 s after it had healed failed with `SITE_UNREACHABLE`.

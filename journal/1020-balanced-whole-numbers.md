@@ -1,5 +1,7 @@
 # Whole numbers that balance (R10)
 
+Component: accuracy. Status: current.
+
 **How it showed.** With a lender's `a` of ±1e10 that adds up to 0, and a partner's `z`, `sum(a + z)` was off by 1e-8. The script rounds `z` in each row at the size of `a`.
 
 **Cause.** A sum of whole numbers is exact, so the coordinator dropped the size that the sites had sent with it. For a zero in a table, the sites sent no size.

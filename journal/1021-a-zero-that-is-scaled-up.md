@@ -1,5 +1,7 @@
 # A zero that is scaled up (R9)
 
+Component: accuracy. Status: current.
+
 **How it showed.** With cells of 1e-165, a cell of `t(A * 1e10) %*% (A * 1e10)` was 0 and not 6e-308.
 
 **Cause.** The sites multiply the columns as they are, and every product underflowed. The table's zero looks like that of two indicators which share no row.

@@ -1,5 +1,7 @@
 # One extreme constant across sites
 
+Component: joins. Status: current.
+
 **How it showed.** Since [0952](0952-extreme-constants-across-sites.md), `sum(x * z * 1e-100)` over a lender's and a partner's columns was refused, although it had been right.
 
 **Cause.** Any constant outside the safe range stopped `SplitFactors`.

@@ -1,5 +1,7 @@
 # Amounts of disjoint levels across sites
 
+Component: accuracy. Status: current.
+
 Found in a review of [1021](1021-a-zero-that-is-scaled-up.md).
 
 **How it showed.** With dummies `D`, loan amounts near 1e5 and a partner's `z`, `t(A) %*% A` was refused for `A = cbind(D * amount, z)`.

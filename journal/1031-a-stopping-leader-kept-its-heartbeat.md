@@ -1,5 +1,7 @@
 # A leader that was stopping kept up its heartbeats
 
+Component: ledger. Status: current.
+
 Of the kind of H6. Found by [the second check](1000-a-second-check.md).
 
 **How it showed.** A leader's disks did not answer for 101 s. Nobody else led in that time, and every job stood still.

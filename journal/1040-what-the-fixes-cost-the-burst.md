@@ -1,5 +1,7 @@
 # What the fixes cost the burst
 
+Component: benchmark. Status: record.
+
 `bin/larkspur bench --seed 9318` ran in turn at `0783a52b` and at `9547b4ff`, on a machine with 32 hyperthreads. Three runs of each were planned. The comparison reached
 its limit of an hour during the last, which gave no figures. No finished run had a failed job or a wrong answer.
 

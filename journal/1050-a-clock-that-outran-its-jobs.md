@@ -1,5 +1,7 @@
 # A simulated clock that outran its jobs
 
+Component: jobs. Status: current.
+
 **How it showed.** On overloaded cores `StampsTest.aBusySiteIsAskedAgainWhileTheAnswersOfTheOthersStand` hung until its time limit.
 
 **Cause.** `Simulation` moves its clock once every job's thread is waiting. A platform thread that has been woken still counts as waiting until it

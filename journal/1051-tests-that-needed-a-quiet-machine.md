@@ -1,5 +1,7 @@
 # Tests that needed a quiet machine
 
+Component: testing. Status: current.
+
 No fault of the system was behind any of these, and nothing outside the tests has changed.
 
 | Test | What it assumed | Now |

@@ -1,5 +1,7 @@
 # A proof passed steps whose ranges were no bounds (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** Random scripts gave a value `d`, which is zero but for rounding, to nested operators and built-ins, at the centre and in the rows, with constants from 1e-310 to infinity and NaN.
 Each result was compared with NumPy, with other orders of summation, and with the same script for `d` of a few last places. Among 2,657 scripts a
 [proof](../docs/accuracy.md#ranges) overruled 67 refusals, and five of those proofs were false: `NaN ^ d`, and products such as `t(v) %*% w` in which `d` meets an infinity. Asking for a proof of every script

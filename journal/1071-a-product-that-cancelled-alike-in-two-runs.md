@@ -1,5 +1,7 @@
 # A product from X'X cancelled to the same bits in two runs (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** After a long loop, `d = mean(x * (y - X %*% b))` of a least-squares fit passed for exact on about one table in a hundred. So `(-2) ^ (2 + d)` gave 6 where NumPy has NaN.
 [`0863`](0863-ranges-beside-a-lone-run.md) had left this untraced.
 

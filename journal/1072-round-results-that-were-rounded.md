@@ -1,5 +1,7 @@
 # Round results that had been rounded (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** `sum(matrix(0.1, nrow(X), 1)) == 12` was returned as true for 120 rows, and is false in NumPy. `sin(0.5235987755982989) == 0.5` was returned too, though a library may give the neighbour.
 
 **Cause.** A filled column is summed by one multiplication, which is the same in every engine, while other engines add. And any library result of few bits was taken for exact.

@@ -1,5 +1,7 @@
 # Campaigns against the proof (R7)
 
+Component: accuracy. Status: record.
+
 These followed [`1070`](1070-a-proof-passes-only-bounded-steps.md), while its fixes were being made.
 
 | What | Result |

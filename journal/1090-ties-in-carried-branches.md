@@ -1,5 +1,7 @@
 # A tie in a branch on a value that its loop carries (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** With `d` zero but for rounding, `for (i in 1:4) { e = e - (d + 1) / 4; if (e == t) B = 2 }` was returned for a `t` within rounding of zero.
 
 **Cause.** Every branch on a carried value was left to the perturbed runs, because a test for convergence ends close by design. No run landed on `t`.

@@ -1,5 +1,7 @@
 # A tie in the rows of one late turn (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** A loop whose rows tied with a threshold only in its ninth turn was returned. So was one whose tie came in the 520th of its recipes.
 
 **Cause.** The sites checked four turns of a recipe that rests on its loop, and 512 recipes in loops.

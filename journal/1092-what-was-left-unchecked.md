@@ -1,5 +1,7 @@
 # Paths, zeros and recipes that were left unchecked (R7)
 
+Component: accuracy. Status: current.
+
 Below, `d` is zero but for rounding, and `t` is within rounding of it.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # A zero from X'X and a whole product passed for exact (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** A residual's product with a column was read from X'X, and was exactly zero in the script and in its lone perturbed run ([0863](0863-ranges-beside-a-lone-run.md)). And `1e7 * (t(fee) %*% (fee > 0) - 600)` was returned,
 though the fees' last bits were lost in each site's sum.
 

@@ -1,5 +1,7 @@
 # Two guards judged a column by its mean (R9, R10)
 
+Component: accuracy. Status: current.
+
 **How it showed.** Both limits were known from [1020](1020-balanced-whole-numbers.md) and [1021](1021-a-zero-that-is-scaled-up.md), and both gave wrong answers.
 
 - With `s` of ±1, `a` of ±1e10 whose product with `s` adds up to 0, and a partner's `z`, `t(s) %*% (a + z)` was off by 2e-4. Both means are zero.

@@ -1,5 +1,7 @@
 # H6: a stalled leader falls silent at once
 
+Component: ledger. Status: current.
+
 What [1031](1031-a-stopping-leader-kept-its-heartbeat.md) left.
 
 **How it showed.** A leader's disk stalled just as it started a queued job, and nobody else led.

@@ -1,5 +1,7 @@
 # L1: ledgers that differ give each other their results
 
+Component: ledger. Status: current.
+
 What [0922](0922-coordinators-compare-their-jobs.md) left.
 
 **How it showed.** An earlier release had spread a wrong state to two ledgers. They outvoted the right one, which was set aside with results that only it

@@ -1,5 +1,7 @@
 # H18: an overdraft that the heap did not need
 
+Component: jobs. Status: superseded by [1701](1701-suspending-jobs.md).
+
 **How it showed.** One analyst ran many long jobs of a modest size. Another's large job waited for as long as they ran, though the heap was mostly free.
 
 **Cause.** One job at a time may overdraw. The first analyst's next job took that right only because their own share was used up, and kept it to its end.

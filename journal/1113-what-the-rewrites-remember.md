@@ -1,5 +1,7 @@
 # H1: what a running job's rewrites remember was charged to nobody
 
+Component: jobs. Status: current.
+
 **How it showed.** A loop of 130 turns on coefficients of 200 by 100, answered from one table of moments, held 229 MiB of the coordinator's heap and was charged 2.
 
 **Cause.** Each run's rewrites remember the linear forms and the factors of recent turns. That is bounded for one run, but a job has several, and keeps each until its check is over.

@@ -1,5 +1,7 @@
 # Leads about the coordinator, and what came of them
 
+Component: ledger. Status: record.
+
 None of these changed the code.
 
 | Lead | Verdict |

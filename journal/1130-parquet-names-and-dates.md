@@ -1,5 +1,7 @@
 # Three ways in which a Parquet file was misread
 
+Component: import. Status: current.
+
 **Showed.** A column `A` beside `a` became `A_1`. Worse, `key` after `Key` became `key_1`: the file then had no keys, its rows were paired by
 position, and the keys were a column that any script could read. A date of `infinity` became a missing cell, so an open loan failed
 `closed > "2020-01-01"`. A time of 23:59:59.999999999 moved to the next day.

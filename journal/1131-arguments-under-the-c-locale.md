@@ -1,5 +1,7 @@
 # Arguments under the C locale
 
+Component: operations. Status: current.
+
 **Showed.** Under `LC_ALL=C`, or a locale that is not installed, as in many containers, the argument `city=Zürich` did not equal `"Zürich"`, and the
 script took the other branch. An output of that name could not be saved. Also, a whole argument of 19 digits was rounded, where one of 16 is refused.
 

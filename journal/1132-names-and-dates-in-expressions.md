@@ -1,5 +1,7 @@
 # Names and dates that an expression misread
 
+Component: library. Status: current.
+
 Of the class of W4 and W17.
 
 **Showed.** `Nº + 0` gave the mean of the column `No`. `x > 0 and acct#2 > 6` was the filter `x > 0 and acct`. `opened >= 2020-12-31` and

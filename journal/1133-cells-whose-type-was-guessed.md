@@ -1,5 +1,7 @@
 # Cells whose type a reader had guessed
 
+Component: import. Status: current.
+
 Of the class of W17.
 
 **Showed.** pandas reads the level `00501` as 501. A model scored that as a level it had never seen, and so as the first bin. The same went for levels

@@ -1,5 +1,7 @@
 # A fit that changed afterwards
 
+Component: library. Status: current.
+
 **Showed.** After `model.fit` was called again, an earlier scorecard scored with the new coefficients and its old base. After `set_params(link=...)`
 a fitted `GLM` put its old coefficients through the new link. A model fitted on "bad" and "good" had an AUC of 0.26 on a label of "good" and "late".
 A model whose edges were a `range` could not be saved.

@@ -1,5 +1,7 @@
 # Models without slopes, and columns with one value
 
+Component: library. Status: current.
+
 **Showed.** A strong L1 penalty, as at the end of a grid, leaves no slope. On a balanced label `score` was then 0.0, where `predict` is right half of
 the time. `validate` raised `TooFewRows`, though the AUC is 0.5. And a column that was 0.1 in every row made any fit, and all correlations, fail as
 `NumericallyUnstable`.

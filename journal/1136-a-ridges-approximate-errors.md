@@ -1,5 +1,7 @@
 # A ridge's approximate standard errors
 
+Component: library. Status: current.
+
 Of the class of W16.
 
 **Showed.** Where the sites withheld part of the Hessian, `Ridge(alpha=1e4)` gave approximate errors 45% above the exact ones, even if nothing was

@@ -1,5 +1,7 @@
 # The smaller findings in the client, the command and the language
 
+Component: library. Status: current.
+
 The outside review ended with leads that had no case. This gives each its verdict. Tests without a file's name are in `test_rough_data.py`.
 
 | Lead | Verdict | Test |

@@ -1,5 +1,7 @@
 # A page that the disk cannot read
 
+Component: store. Status: current.
+
 Follows the lead "read errors under the mapping".
 
 **How it showed.** One page of a table was made unreadable, as a hole in a full tmpfs. Within a second the site's JVM crashed in the checksum's

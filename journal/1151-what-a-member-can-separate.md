@@ -1,5 +1,7 @@
 # Sums that a member can take apart, and paths that it can choose
 
+Component: disclosure. Status: current.
+
 Bug S5, the two remainders of [0605](0605-values-that-other-members-can-move.md) and [0980](0980-a-loop-that-a-member-keeps-turning.md).
 
 **How it showed.** Two runs of the approved `sum(a * income * (b - mean(b)))` gave a member the one income in both groups. And a member chose between

@@ -1,5 +1,7 @@
 # A tied row in the estimated error
 
+Component: disclosure. Status: current.
+
 Bug S5, found by attacking a site that admits only approved scripts.
 
 **How it showed.** `sum(income * (points %*% weights > 0.6))` was approved with no open value, and one borrower scored exactly 0.6. An analyst ran it with a `tolerance` of 1.

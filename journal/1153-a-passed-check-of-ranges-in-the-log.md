@@ -1,5 +1,7 @@
 # A passed check of ranges in the log
 
+Component: operations. Status: current.
+
 Follows [0770](0770-a-check-of-ranges-tells-one-bit.md).
 
 **How it showed.** An aggregate that had passed a check of ranges was logged as `partial`, like any other. But it also tells that no row lies in the ranges, and a search

@@ -1,5 +1,7 @@
 # A site that is certified for a host
 
+Component: operations. Status: current.
+
 **How it showed.** By reading. `enrol sign site` took `--host`, and analysts' clients check a certificate's host and not its role. A site with such a certificate, and a place on
 the path, could pose as a coordinator and collect tokens.
 

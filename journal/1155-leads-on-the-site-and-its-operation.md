@@ -1,5 +1,7 @@
 # Leads on the site, its security and its operation
 
+Component: operations. Status: record.
+
 The reviewers left some suspicions untried, and some faults unreached. Here is what came of each. "Tried" means on real processes, once, with two sites and one coordinator.
 
 | Lead | Verdict |

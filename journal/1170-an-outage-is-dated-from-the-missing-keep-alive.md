@@ -1,5 +1,7 @@
 # An outage is dated from the missing keep-alive
 
+Component: joins. Status: current.
+
 Bug H14.
 
 **How it showed.** Masked jobs failed with `SITE_UNREACHABLE` though the link between their two sites had been down for only 115 to 120 seconds.

@@ -1,5 +1,7 @@
 # A stuck site that scans for others
 
+Component: joins. Status: current.
+
 Bug H15, the part that [1012](1012-a-stuck-site-ends-its-try.md) left.
 
 **How it showed.** A site that was stuck in a masked product held the build and its peer's memory for as long as it scanned for other jobs.

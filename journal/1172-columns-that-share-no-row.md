@@ -1,5 +1,7 @@
 # Columns that share no row
 
+Component: joins. Status: current.
+
 The false refusal that the fix to R10 caused, and that [1030](1030-amounts-of-disjoint-levels.md) left.
 
 **How it showed.** With dummies `D` and a partner's `z`, `t(D[, 1] * amount) %*% (D[, 2] * amount + z * 1e-3)` was refused, though it has one answer.

@@ -1,5 +1,7 @@
 # Extreme constants across sites become coefficients
 
+Component: joins. Status: current.
+
 What [1022](1022-one-extreme-constant-across-sites.md) left.
 
 **How it showed.** `sum(x * z * 1e-200)` over a lender's and a partner's columns was refused, though no row leaves the range of doubles.

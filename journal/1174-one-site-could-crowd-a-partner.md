@@ -1,5 +1,7 @@
 # One site could keep the others from a partner
 
+Component: joins. Status: current.
+
 Found by [posing as a peer](1177-leads-across-sites.md).
 
 **How it showed.** A lender opened 135 connections to the partner, and sent only keep-alives on them. Another lender's product, which takes a second, had not ended after 25 s, and could not until they were closed.

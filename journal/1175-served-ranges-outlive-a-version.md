@@ -1,5 +1,7 @@
 # Served ranges outlive a version
 
+Component: joins. Status: superseded in part by [5700](5700-a-partner-stores-a-range-for-each-lender.md).
+
 Found by reading, while following up [a change of schema alone](1177-leads-across-sites.md).
 
 **What could happen.** A partner refuses a range of rows that ends 1 to 49 rows from one that it has served, since the two ranges' sums would give away the rows between.

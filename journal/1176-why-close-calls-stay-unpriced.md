@@ -1,5 +1,7 @@
 # Why the copies after a close call stay unpriced
 
+Component: joins. Status: current.
+
 Bug P6, the part that [0626](0626-the-checks-copies-are-priced.md) left. It is still open.
 
 **How it shows.** `t(log(Z + 1000)) %*% (y - mean(y))` sends six masked products and is priced at five. Its rows show that errors grow, so the check draws the rows' rounding once more.

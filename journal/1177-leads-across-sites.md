@@ -1,5 +1,7 @@
 # The leads across sites that nobody had run
 
+Component: joins. Status: record.
+
 Each ran on a local cluster with every node a process of its own, and its answers were held to NumPy's or scikit-learn's.
 
 | Lead | What was done | Verdict |

@@ -1,5 +1,7 @@
 # A partner's weight beside the lenders' label
 
+Component: joins. Status: current.
+
 Found by [trying the Python client's partner models](1177-leads-across-sites.md).
 
 **How it showed.** A logit on a partner's columns, with a `sample_weight` of the partner's, was `CROSS_SITE_ROWS`. The guide allows it.

@@ -1,5 +1,7 @@
 # A third check
 
+Component: testing. Status: record.
+
 The independent checker repeated [the first check](0780-a-check-after-the-first-fixes.md) at `205cf4db`, with the faults that [the second](1000-a-second-check.md) did not reach.
 Every node was its own process. It recorded all requests, replies, faults and boundary logs, and then judged that record against the promises, with NumPy on the pooled rows as the oracle.
 Unless its options say otherwise, a run had three lenders, a partner, three coordinators, 12,000 rows, 80 ms links, 12 analysts with long jobs and one short job a second. Each published under load, and ended by

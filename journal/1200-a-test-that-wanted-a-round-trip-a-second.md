@@ -1,5 +1,7 @@
 # A test that wanted a round trip every second
 
+Component: testing. Status: current.
+
 **How it showed.** CI failed in `test_a_running_job_shows_live_stats_and_can_be_cancelled`: a job had made two round trips, and still two a second later. The test then left its
 loop of 15,000 turns running, which failed two later tests that count the cluster's scans and bytes.
 

@@ -1,5 +1,7 @@
 # A refusal that no repeat was given (P3, H19)
 
+Component: jobs. Status: current.
+
 **How it showed.** In the independent check, a client with a timeout of 20 s repeated a submission under one request id. Its script takes the planner's whole minute, and is refused.
 The client had no answer after 435 s, and the leader kept a core busy for a minute for each abandoned repeat.
 

@@ -1,5 +1,7 @@
 # L1: transfers that never ended, and restored jobs that set the ledgers apart again
 
+Component: ledger. Status: current.
+
 Found by a second reading of [1111](1111-ledgers-that-differ-share-their-results.md).
 
 | How it showed | Cause | Fix | Test |

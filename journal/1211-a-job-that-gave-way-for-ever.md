@@ -1,5 +1,7 @@
 # H18: a job that gave way again and again
 
+Component: jobs. Status: current.
+
 Found by a second reading of [1112](1112-an-overdraft-that-was-not-needed.md).
 
 **How it showed.** An analyst whose share is used up gets on only through the overdraft. Each large job of another analyst took that away as soon as it was granted. So under

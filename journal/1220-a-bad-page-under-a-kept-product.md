@@ -1,5 +1,7 @@
 # A bad page under a product with a kept table
 
+Component: scan. Status: current.
+
 Follows [1150](1150-a-page-that-the-disk-cannot-read.md).
 
 **How it showed.** By reading. A job that was the first to meet an unreadable page, and met it in a product with a kept table, failed as `INTERNAL`.

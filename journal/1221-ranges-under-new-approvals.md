@@ -1,5 +1,7 @@
 # Ranges under approvals that changed during a scan
 
+Component: disclosure. Status: current.
+
 Follows [1155](1155-leads-on-the-site-and-its-operation.md).
 
 **How it showed.** A step began under the policy `"*"`, with a range around a threshold. During its scan the owner admitted only a script that fixes that threshold.

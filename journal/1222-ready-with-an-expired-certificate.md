@@ -1,5 +1,7 @@
 # Ready with an expired certificate
 
+Component: operations. Status: current.
+
 Bug P2, from [1155](1155-leads-on-the-site-and-its-operation.md).
 
 **How it showed.** A leader's certificate expired while it ran. No analyst could connect anew, but `/health` said ready to a probe that checks no certificates or keeps its connection.

@@ -1,5 +1,7 @@
 # A threshold made of an underflow
 
+Component: disclosure. Status: current.
+
 Bug S5, found by attacking [1151](1151-what-a-member-can-separate.md). It is still open.
 
 **How it showed.** `sum((income / mean(debt)) ^ 2)` is approved without `--trust-members`, since its open value only scales it. A member published debts near 1e166 and no incomes.

@@ -1,5 +1,7 @@
 # A dependence across a withheld block
 
+Component: library. Status: current.
+
 What [0760](0760-fits-without-a-hessian.md) left open.
 
 **Showed.** Two levels had only a few rows in common, and a third column followed from them. A fit without a penalty returned one of its many

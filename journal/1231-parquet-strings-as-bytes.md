@@ -1,5 +1,7 @@
 # Parquet strings that are stored as bytes
 
+Component: import. Status: current.
+
 Of the class of W1.
 
 **Showed.** Hive and Impala store strings without marking them as text. `Zürich` was read as `Z\xC3\xBCrich`, and `O'Brien` as `O\x27Brien`. Under a

@@ -1,5 +1,7 @@
 # Columns that were taken for constant
 
+Component: library. Status: current.
+
 **Showed.** A column near 1e-200, or `1e7 + k * 1e-8`, got a coefficient of 0 and no share of a principal component. The first had a correlation of
 infinity. And a column that was 0.1 or missing still made a fit with `missing_indicator=True` fail.
 

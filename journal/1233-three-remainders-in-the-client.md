@@ -1,5 +1,7 @@
 # Three remainders in the client and the command
 
+Component: library. Status: current.
+
 | Showed | Cause | Fix | Test |
 |---|---|---|---|
 | With the levels `1.1` and `1.10`, the number 1.1 was scored as the first, whichever its reader had seen | a level with the cell's own text was taken before the others were tried | an error that asks for text | `test_a_number_that_two_levels_would_give_is_refused_though_it_is_spelled_as_one` |

@@ -1,5 +1,7 @@
 # What is left of a balance
 
+Component: accuracy. Status: current.
+
 Bug R10. The first two cases below came with [1172](1172-columns-that-share-no-row.md) and [1173](1173-extreme-constants-as-coefficients.md), and the others are older.
 
 **How it showed.** The lenders' `a` and `b` share rows, whose products balance exactly, and `z` is a partner's column. Each job completed, and was far from its pooled run.

@@ -1,5 +1,7 @@
 # A moved weight met a tiny column
 
+Component: joins. Status: current.
+
 A wrong answer that [1178](1178-a-partners-weight-beside-the-label.md) caused.
 
 **How it showed.** `t(z * 1e-290) %*% (exp(z - 120) * exp(x + 120))`, with a partner's `z` and the lenders' `x`, gave 0. The pooled run gives about 1e-286.

@@ -1,5 +1,7 @@
 # No pause at an outage's deadline
 
+Component: joins. Status: current.
+
 Bug H14, after [1170](1170-an-outage-is-dated-from-the-missing-keep-alive.md).
 
 **How it showed.** A link went silent in mid-build and stayed so. On overloaded cores the job failed after 130.5 s, which is too late.

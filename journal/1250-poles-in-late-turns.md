@@ -1,5 +1,7 @@
 # A pole in the rows of a late turn, and an index that a loop carries (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** A loop that divided its rows by a value which was only rounding in its ninth turn was returned. So was `v[1 + (e == t), 1]` of a carried `e` that tied with `t`.
 
 **Cause.** The sites checked poles in a loop's first turn only, because nearly every fit has one and the check is slow ([1091](1091-ties-in-the-rows-of-a-late-turn.md)). A carried index was never checked.

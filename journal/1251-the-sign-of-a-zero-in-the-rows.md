@@ -1,5 +1,7 @@
 # The sign of a zero in the rows (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** With `d` zero but for rounding, `mean(atan(1 / (0 * (p * d))))` could be returned, though another engine has the other sign.
 
 **Cause.** Only the centre followed such zeros to a division ([1092](1092-what-was-left-unchecked.md)).

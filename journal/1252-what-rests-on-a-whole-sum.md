@@ -1,5 +1,7 @@
 # The spread about a whole sum, and a whole cell of a table (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** `sd(fee) > 0` of a column of 0.1 was returned as false ([1073](1073-campaigns-against-the-proof.md)). A whole cell of `t(A) %*% B` was taken for exact
 ([1093](1093-zeros-and-wholes-that-passed-for-exact.md)).
 

@@ -1,5 +1,7 @@
 # A missing cell ended a proof (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** The fuzzer's share of stable scripts that are refused had risen to 1.9% ([1073](1073-campaigns-against-the-proof.md)). Of 17 such scripts, the proof of seven ended at a step with an infinity or NaN,
 that of three at a value with the bits of another, and the rest had ranges that were too wide.
 

@@ -1,5 +1,7 @@
 # Short loops among a burst's passes
 
+Component: scan. Status: current.
+
 **Bug H12, again.** `outages --size stand-in-slowly --seed 4102` had passed once after [0582](0582-short-jobs-on-overloaded-cores.md). At `704b5594` it failed
 `others-proceed`: loops of 12 steps on the loans took 135 to 149 s during a partner's outage.
 

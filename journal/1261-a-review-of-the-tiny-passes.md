@@ -1,5 +1,7 @@
 # A review of the tiny passes
 
+Component: scan. Status: record.
+
 **Bug H12.** The fault suite found it. A second reader checked the fix of [1260](1260-short-loops-among-a-bursts-passes.md).
 
 **What was wrong.** With a fixed weight of 256, a stream of tiny jobs left a lone long loop 1/257 of the scan's threads. It had had 1/17.

@@ -1,5 +1,7 @@
 # A leader paused by its collector
 
+Component: jobs. Status: current.
+
 Found by the fault suite.
 
 **How it showed.** With eight clusters on 32 cores, `coordinator-disks` broke `first-attempt` three times. Before any fault, the leader stood still for 5.8 s

@@ -1,5 +1,7 @@
 # A second reading of the tests changed in 1051 and 1242
 
+Component: testing. Status: record.
+
 By a developer who wrote none of them. Is each as strict as before about what it is meant to check?
 
 | Change | Verdict |

@@ -1,5 +1,7 @@
 # An index that a loop rounds (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** `v[1 + ceil(abs(e - t)), 1]` was returned, where a loop brings `e` to within rounding of `t`. A reader of the accuracy check found it ([1250](1250-poles-in-late-turns.md)).
 
 **Cause.** A carried index was judged by its range only if a comparison on its way had tied at once.

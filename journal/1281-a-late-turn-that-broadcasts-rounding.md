@@ -1,5 +1,7 @@
 # A late turn that broadcasts only rounding (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** A loop was returned that clamped its rows, or divided by a difference of exponentials, at a value that was only rounding in its ninth turn. A reader of the accuracy check found it ([1250](1250-poles-in-late-turns.md)).
 
 **Cause.** The sites check clamps in four turns, and such poles in one.

@@ -1,5 +1,7 @@
 # Two spellings of one sum (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** `sum(rowSums(X * t(w)) != X %*% w)` was returned as zero, and `sum(X) == sum(rowSums(X))` as true. NumPy rounds each pair apart. A reader of the accuracy check found it ([1072](1072-round-results-that-were-rounded.md)).
 
 **Cause.** Both spellings become one recipe, so the ranges took them for one value.

@@ -1,5 +1,7 @@
 # The sign of a broadcast zero (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** With `d` zero but for rounding, `z = round(d - t); mean(p * (x / z > 0))` was returned. In another engine `z` is 0 and not -0, and the other rows count.
 A reader of the accuracy check had pointed at the gap ([1251](1251-the-sign-of-a-zero-in-the-rows.md)), but no script had shown it.
 

@@ -1,5 +1,7 @@
 # A whole cell of a large table (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** A cell of a 300 x 2 product of stored fractions came out whole, was taken for exact, and was magnified. A reader of the accuracy check found it ([1252](1252-what-rests-on-a-whole-sum.md)).
 
 **Cause.** Tables of over 256 cells were never doubted, for fear of the slow pass.

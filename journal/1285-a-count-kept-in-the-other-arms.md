@@ -1,5 +1,7 @@
 # A count that only the other arms keep (R7)
 
+Component: accuracy. Status: current.
+
 **How it showed.** Twelve branches that rounding decides each added to `k`, and tested `k == 7` in the same arm. The job was returned. A reader of the accuracy check found it ([1092](1092-what-was-left-unchecked.md)).
 
 **Cause.** The paths that were followed took one other arm, two, or all.

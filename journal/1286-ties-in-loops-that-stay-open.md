@@ -1,5 +1,7 @@
 # Ties in loops that stay open (R7)
 
+Component: accuracy. Status: current.
+
 A reader of the accuracy check found both ([1090](1090-ties-in-carried-branches.md)). Each has a test in `KnownRoundingMissesTest`. Each fix below refused that test's script, and none was kept.
 The measurements are on 1,200 rows at four lenders.
 

@@ -1,5 +1,7 @@
 # Fractions with a whole sum, beside a balance (R10)
 
+Component: accuracy. Status: current.
+
 A reader of the rewrites found it ([1240](1240-what-is-left-of-a-balance.md#what-remains)). It stays open: `ReorderedArithmeticTest.fractionsWithAWholeSumAreRoundedByABalance`.
 
 **The attempt.** No whole result passed for exact beside a balance (`Bilinear.passesForExact`). That refused the test's script. It also refused `sum(huge + round(z))` with a drift of 5.4e-7, although every engine gives the same whole number for it,

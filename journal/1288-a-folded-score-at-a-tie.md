@@ -1,5 +1,7 @@
 # A folded score at a tie (B1)
 
+Component: accuracy. Status: current.
+
 **How it showed.** A tester of the language found two wrong counts, on ten columns of whole numbers.
 
 | Script | Every engine | Returned |

@@ -1,5 +1,7 @@
 # A shift folded into a sum (B1)
 
+Component: accuracy. Status: current.
+
 **How it showed.** A tester of the language took `colMeans(X - mu)` of 200,000 rows and eight columns near 700, with the means as literals. A cell was 6.6e-9 off, and was said to be within 1.5e-10.
 
 **Cause.** The shift was taken off each batch's raw sum, which is rounded at the size of the raw cells times the batch's rows. The perturbed runs move a sum only by the last places of the shifted terms.

@@ -1,5 +1,7 @@
 # A proof of a value that the scan had rounded (B1)
 
+Component: accuracy. Status: current.
+
 **How it showed.** A tester of the language summed `flow / 49` over multiples of 49 that net to zero. Every engine gives 0. The job returned -1.4e-12, and claimed an error of 7.3e-12 of that.
 
 **Cause.** The perturbed runs refused it, and the proof overruled them. A site confirmed only that the recipe, as it was written, has a narrow range. It never compared that with the value which it released, and its scan multiplies by `1 / 49`.

@@ -1,5 +1,7 @@
 # L1: an unfinished job that only one ledger knows
 
+Component: ledger. Status: current.
+
 What [1111](1111-ledgers-that-differ-share-their-results.md) left of a bug that an outside reviewer found.
 
 **How it showed.** The previous release had spread a wrong state to two ledgers. An acknowledged job that had not ended was only in the third, which was

@@ -1,5 +1,7 @@
 # L1: a job that no ledger has in full
 
+Component: ledger. Status: current.
+
 Found by a second reader, in [1210](1210-transfers-that-never-ended.md).
 
 **How it showed.** The only coordinator that had a result lost its disk while it gave it to the others. The job answered 503, which means "try again", until it expired.

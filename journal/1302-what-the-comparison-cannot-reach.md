@@ -1,5 +1,7 @@
 # L1: what the comparison of ledgers cannot reach
 
+Component: ledger. Status: superseded in part by [1431](1431-jobs-kept-beside-a-replaced-ledger.md).
+
 *Superseded in part by [1431](1431-jobs-kept-beside-a-replaced-ledger.md): the first two cases are mended.*
 
 **Bug L1, still open in part.** Found while mending [1300](1300-an-unfinished-job-that-one-ledger-knows.md). Each case needs a ledger that the previous release spoiled.

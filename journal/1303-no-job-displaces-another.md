@@ -1,5 +1,7 @@
 # L3: no job displaces another
 
+Component: ledger. Status: current.
+
 Found by the check of the promises, as D38.
 
 **How it showed.** Ended jobs are promised 30 days, or 100,000 jobs or 64 GiB in all. After [0503](0503-each-analyst-has-a-share-of-the-ledger.md), an analyst whose share was

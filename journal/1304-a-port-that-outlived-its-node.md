@@ -1,5 +1,7 @@
 # A port that outlived its node in tests
 
+Component: testing. Status: current.
+
 Found by running the coordinator's tests on two cores.
 
 **How it showed.** Tests that stop a coordinator and start it again in the same JVM failed now and then with "Port already in use".

@@ -1,5 +1,7 @@
 # A failed read that cut the log
 
+Component: ledger. Status: current.
+
 Found by a tester of the promises.
 
 **How it showed.** One read of a sound log failed while a lone coordinator started. It became ready, and all ten of its acknowledged results answered 404.

@@ -1,5 +1,7 @@
 # A request that could not be read for a moment
 
+Component: ledger. Status: current.
+
 Found by a tester of the promises.
 
 **How it showed.** One `open` failed at a lone coordinator, and an accepted job ended as `INTERNAL`.

@@ -1,5 +1,7 @@
 # A lone coordinator that started without its disk
 
+Component: ledger. Status: current.
+
 Found by a tester of the operator's tools.
 
 **How it showed.** The only coordinator started before its state disk was mounted, and completed jobs on the empty folder. With the disk mounted it started again, without

@@ -1,5 +1,7 @@
 # A second reading of the ledger's last fixes
 
+Component: ledger. Status: record.
+
 A reader who wrote none of them checked [1300](1300-an-unfinished-job-that-one-ledger-knows.md) to [1306](1306-a-request-that-could-not-be-read.md).
 
 **Torn logs.** Since [1305](1305-a-failed-read-that-cut-the-log.md) Ratis refuses a log that it cannot read to its end, so a tail that `StartupCheck` overlooked would stop every start.

@@ -1,5 +1,7 @@
 # A new dataset of which no leader knew
 
+Component: ledger. Status: current.
+
 Found by a tester of the operator's tools.
 
 **How it showed.** Three lenders each published their part of a new dataset, one while its link was cut for six seconds. All three commands succeeded.

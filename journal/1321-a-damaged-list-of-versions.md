@@ -1,5 +1,7 @@
 # A flipped bit in a site's list of versions
 
+Component: store. Status: current.
+
 Found by a tester of the operator's tools, and by another who checked the promises.
 
 **How it showed.** One bit turned `loans` into `loanr` in `publications.json`. After a restart the site served, and said nothing. Jobs on `loans` completed without its rows.

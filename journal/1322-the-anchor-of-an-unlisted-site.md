@@ -1,5 +1,7 @@
 # A site lost its anchor while it was not listed
 
+Component: ledger. Status: current.
+
 Bug L8 by another way. Found by a tester of the operator's tools.
 
 **How it showed.** A lost site was taken out of `sites`, restored from a backup and listed again. It served at once on a log that lacked the releases of ten jobs, and its audit was clean.

@@ -1,5 +1,7 @@
 # Two Parquet types that were misread
 
+Component: import. Status: current.
+
 Found by a tester of the clients and the import.
 
 **How it showed.** In a `DECIMAL(76, 38)` column, which is what BigQuery's `BIGNUMERIC` becomes, 1.14 was read as 1.1400000000000001. A count of the rows up to 1.14 gave 800 for 1,000.

@@ -1,5 +1,7 @@
 # Three faults of the estimators
 
+Component: library. Status: current.
+
 Found by a tester of the clients and the import.
 
 | How it showed | Cause | Fix | Test, in `test_odd_calls.py` |

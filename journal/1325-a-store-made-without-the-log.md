@@ -1,5 +1,7 @@
 # A replaced site went back to its first data
 
+Component: store. Status: current.
+
 Bug L7 by another way. Found by a tester of the operator's tools.
 
 **How it showed.** A site that had published February lost its machine, and was started once before its log was put back. The operator restored the log as the guide says.

@@ -1,5 +1,7 @@
 # A rebuild by the earlier release's rules
 
+Component: store. Status: current.
+
 Found by a tester of the operator's tools.
 
 **How it showed.** `0783a52b` imported a Parquet file with nanoseconds, or with an endless date. After the upgrade the site lost its state disk, and never started again,

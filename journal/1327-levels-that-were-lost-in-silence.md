@@ -1,5 +1,7 @@
 # Levels that were lost in silence
 
+Component: import. Status: current.
+
 Of the class of W1. Testers of the clients and of the operator's tools found these. Each gave a wrong answer and no error.
 
 | How it showed | Fix | Test |

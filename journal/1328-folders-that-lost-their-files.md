@@ -1,5 +1,7 @@
 # Folders that lost their files passed for a confirmation
 
+Component: store. Status: current.
+
 Bug L7 by another way. Found by a tester who checked the promises.
 
 **How it showed.** The files under a site's `mark_dir` were deleted, and the folders stayed. The site started, served its first and withdrawn version, and deleted the published tables.

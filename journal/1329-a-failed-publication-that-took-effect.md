@@ -1,5 +1,7 @@
 # A publication that failed took effect at the next start
 
+Component: store. Status: current.
+
 Found by a tester who checked the promises.
 
 **How it showed.** `mark_dir` filled up between two small writes. `publish` failed, and jobs used the old data. After a restart they used the new.

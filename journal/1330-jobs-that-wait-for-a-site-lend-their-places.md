@@ -1,5 +1,7 @@
 # Jobs that wait for a site lend their places
 
+Component: jobs. Status: superseded by [1701](1701-suspending-jobs.md).
+
 Found by a tester who checked the promises (tpromise-3).
 
 **How it showed.** A partner was cut off while one analyst had 250 jobs on its data. That analyst's sum at a lender stayed queued until they failed, 126 s into the outage.

@@ -1,5 +1,7 @@
 # A site that had joined dropped out under another leader
 
+Component: ledger. Status: superseded by [1430](1430-membership-is-an-entry-in-the-ledger.md).
+
 *Superseded by [1430](1430-membership-is-an-entry-in-the-ledger.md): no date decides who is a member.*
 
 Found by a tester of the operator's tools.

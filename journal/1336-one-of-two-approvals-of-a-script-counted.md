@@ -1,5 +1,7 @@
 # One of two approvals of a script counted
 
+Component: disclosure. Status: current.
+
 Found by a tester of the operator's tools.
 
 **How it showed.** A script was approved again after its dataset gained a column, and the policy named both files. Its jobs were mostly denied.

@@ -1,5 +1,7 @@
 # Health and doctor missed a closed policy and a stopped site
 
+Component: operations. Status: current.
+
 Bug P2 by other ways. Found by a tester of the operator's tools.
 
 **How it showed.** With an approval's file missing, a site denied every job and answered 200. `doctor` passed it, and also sites that refused to start.

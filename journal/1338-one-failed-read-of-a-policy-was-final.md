@@ -1,5 +1,7 @@
 # One failed read of a policy was final
 
+Component: operations. Status: current.
+
 Suspected by a reader of the code, and confirmed by the test.
 
 **How it showed.** A policy named an approval that was copied in a moment later. The site admitted nobody until the policy was saved again. A passing read error did the same.

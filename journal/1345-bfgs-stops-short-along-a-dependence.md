@@ -1,5 +1,7 @@
 # BFGS stopped short along a dependence
 
+Component: library. Status: current.
+
 Found by a tester of the clients. Beside [1230](1230-a-dependence-across-a-withheld-block.md).
 
 **Showed.** A penalized fit without a Hessian, on an amount with a deviation of 2,000 and 1.002 times that amount, returned their two coefficients exchanged.

@@ -1,5 +1,7 @@
 # Scores beyond a link's clamp
 
+Component: library. Status: current.
+
 A tester of the clients suspected it from reading `glm.dml`.
 
 **Showed.** A probit or cloglog fit missed its optimum, with no error, if a row with the unlikely label had a score beyond 15 or 6.

@@ -1,5 +1,7 @@
 # A leader whose certificate had expired kept the lead
 
+Component: operations. Status: current.
+
 Found by a tester of the operator's tools.
 
 **How it showed.** The leader's certificate ran out. The other two coordinators were sound, and sent every analyst to the one that nobody could connect to.

@@ -1,5 +1,7 @@
 # Four leads in the newest fixes
 
+Component: operations. Status: record.
+
 A tester of [1330](1330-jobs-that-wait-for-a-site-lend-their-places.md) and of the fixes to membership and the policy saw the first of these once, and found the others by reading.
 Each was confirmed by its test, and none on a cluster afterwards.
 

@@ -1,5 +1,7 @@
 # Testers, and two more checks
 
+Component: testing. Status: current.
+
 Eight testers who had written none of the code tried to make the real programs lose data or answer wrongly. Four began at `e97cfa5e`: on faults, on the language, on the clients and the import, and on
 the operator's tools. Four more attacked the fixes. Each reported new bugs, and so did the last, so the search has not come back empty. Nearly all were found by reading the code and aiming at it, and not by random faults.
 Entries 1288 to 1290, 1305 to 1307 and 1320 to 1359 have them. R11, R12, H26 and H27 are still open.

@@ -1,5 +1,7 @@
 # A site with a stalled log went on answering followers
 
+Component: operations. Status: current.
+
 Found by the independent check, in run 10013.
 
 **How it showed.** A partner's disks stalled for 145 s, and the leader was replaced at 97 s. The new one dated the outage 28 s late, so 42 jobs that should have failed by 130 s waited on. No answer was wrong.

@@ -1,5 +1,7 @@
 # H27: a version that is given up before the result is stored
 
+Component: jobs. Status: current.
+
 *Mended in [1432](1432-an-attempt-is-closed-after-its-end-is-stored.md).*
 
 Found by the independent check, when run 10013 was repeated after [1358](1358-heartbeats-from-a-stalled-log.md). The deadline was then kept, but the run failed D14. **It is still open.**

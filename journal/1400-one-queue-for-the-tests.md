@@ -1,5 +1,7 @@
 # One queue for the tests
 
+Component: testing. Status: current.
+
 Replaces the stages and groups of [0390](0390-suites-side-by-side.md).
 
 **Problem.** `.ci/run` took 49 to 75 minutes on 32 cores. It was six stages in a row, each as long as its slowest group, and Maven

@@ -1,5 +1,7 @@
 # Checks of the Python, and the fuzzer's findings
 
+Component: testing. Status: current.
+
 **Problem.** Nothing checked the Python. On the existing files ruff reports 130 things and mypy over 200, few of them faults.
 
 **Only new files are checked.** The exempt files are a list, `.ci/lint-exempt.txt`. Asking git which files are new fails in a shallow

@@ -1,5 +1,7 @@
 # Past verdicts and fault runs
 
+Component: testing. Status: record.
+
 Moved from [the manual](../docs/verification.md), where they were 3,650 of 6,100 words and went stale with each fix. They stand as they did at `46d2fcaa`. Of the bugs that they
 call open, L1 and H27 ([1431](1431-jobs-kept-beside-a-replaced-ledger.md), [1432](1432-an-attempt-is-closed-after-its-end-is-stored.md)), R10
 ([1472](1472-a-whole-result-beside-a-balance.md)), R11 and R12 ([1480](1480-shift-each-cell-and-scale-once.md)) have been mended since, and [1470](1470-which-centralized-run-agrees.md) settles R7.

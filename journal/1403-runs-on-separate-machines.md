@@ -1,5 +1,7 @@
 # Runs on separate machines
 
+Component: testing. Status: record.
+
 Moved from [the manual](../docs/scale.md) as they stood at `46d2fcaa`, since none is of the present code. The page warned of that at its top, and still gave a projection of
 1.7 hours in bold where the truth was 48. A warning does not cancel a bold figure.
 

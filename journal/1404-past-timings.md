@@ -1,5 +1,7 @@
 # Past timings
 
+Component: benchmark. Status: record.
+
 Moved from [the manual](../docs/performance.md) as they stood at `46d2fcaa`. "This release" is that one, and "the previous" is `0783a52b`.
 
 **This release is about ten times slower on the burst than the last.** That one predicted the descents, which returned wrong answers and

@@ -1,5 +1,7 @@
 # A manual without history
 
+Component: testing. Status: current.
+
 **Problem.** The README had 2,085 words, of which 919 were known issues, and its first script was at line 76. `verification.md` named 92 commits. Figures outlived the code that they
 measured: `scale.md` gave 1.7 hours for a job that would take 48, and `operations.md` sized the boundary log for loops that were predicted. Three releases all called themselves 0.1.0.
 

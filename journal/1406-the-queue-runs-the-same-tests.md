@@ -1,5 +1,7 @@
 # The queue runs the same tests
 
+Component: testing. Status: current.
+
 A comparison of [the queue](1400-one-queue-for-the-tests.md) at `5e316180` with `.ci/run` at `46d2fcaa`, by reading both and by listing their tests.
 
 | | `46d2fcaa` | The queue | Not in the queue |

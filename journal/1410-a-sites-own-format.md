@@ -1,5 +1,7 @@
 # A site's own format, found once and never guessed
 
+Component: import. Status: current.
+
 **Bugs N19, N12, N13 and N15.** The import took one dialect. It refused 23 ordinary exports of one table, and what it did not recognise as a number or a date, such as
 `23276.06 EUR` or `Jan-2024`, it drafted as levels.
 

@@ -1,5 +1,7 @@
 # Which files are data, which lines are rows, and which cells are names
 
+Component: import. Status: current.
+
 **Bugs N1, N14 and N3.** Each was a silent choice. A folder of parts was passed over, so a mean was 496 for 3,791. A line of totals was a loan. A borrower's row was a header.
 
 ## Files

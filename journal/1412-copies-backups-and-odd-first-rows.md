@@ -1,5 +1,7 @@
 # Copies, backups and odd first rows
 
+Component: import. Status: current.
+
 The import of [1410](1410-a-sites-own-format.md) and [1411](1411-lines-files-and-names.md) was tried on about 90 more exports, written to imitate spreadsheets and warehouses. Most were right.
 These were wrong without a word:
 

@@ -1,5 +1,7 @@
 # The archive holds tables, not source files
 
+Component: store. Status: current.
+
 **Problem.** A lost table was rebuilt by importing the archived source file again, and had to give the recorded hash. So every fix to a reader could leave a site unable to start
 ([1326](1326-a-rebuild-by-the-earlier-rules.md)), and the cure was to keep the previous release's rules inside the readers. That covers one release. The readers were about to learn folders of parts, other dialects, and
 other values for some cells.

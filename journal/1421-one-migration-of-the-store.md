@@ -1,5 +1,7 @@
 # One migration for stores of formats 1 to 3
 
+Component: store. Status: current.
+
 **Problem.** Code for earlier releases was spread over the site: two optional tails in a table's footer, a mean key that was made up for at every start, absolute paths in the list of versions, and two sets of rules in each reader.
 [1420](1420-the-archive-holds-tables.md) would have added a fourth format to all of those.
 

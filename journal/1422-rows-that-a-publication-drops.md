@@ -1,5 +1,7 @@
 # A publication counts its rows
 
+Component: store. Status: current.
+
 **Problem.** An owner published February's 400 new loans, and the book went from 20,000 rows to 400. The command exited 0, and said "Replaced: loans". Every later fit was wrong without a sign.
 
 **What to count.**

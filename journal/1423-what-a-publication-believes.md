@@ -1,5 +1,7 @@
 # A publication checks what it believes
 
+Component: store. Status: current.
+
 **Problem.** [1420](1420-the-archive-holds-tables.md) gave each table two checked copies. A second reading asked which other files decide something, and found four that were believed unchecked.
 
 | File | With one accident | Now |

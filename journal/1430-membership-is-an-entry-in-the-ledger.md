@@ -1,5 +1,7 @@
 # N2: membership is an entry in the ledger
 
+Component: ledger. Status: current.
+
 **How it showed.** While one coordinator was down, a site was removed everywhere, and then listed again at the other two. Another setting was edited in the third's file.
 When that one came to lead, a job counted 300 of 600 rows.
 

@@ -1,5 +1,7 @@
 # L1: jobs are kept beside a ledger that is replaced
 
+Component: ledger. Status: current.
+
 [1302](1302-what-the-comparison-cannot-reach.md) left two ways to lose a job, both after an earlier release had spoiled some ledgers. A right ledger that was far behind got a wrong snapshot.
 And an outvoted leader could accept, in its last seconds, a job that the others took for a repeat.
 

@@ -1,5 +1,7 @@
 # H27: an attempt is closed at the sites after its end is stored
 
+Component: jobs. Status: current.
+
 The cure that [1359](1359-a-version-given-up-before-the-result.md) proposed. The driver closed an attempt when its script ended, so a leader that was lost before its commit had already given up the pinned versions.
 
 **Fix.** The `RecoveryLog` opens an attempt, and now closes it too. `Attempt` does that after the job's result or failure is committed, or before it begins anew.

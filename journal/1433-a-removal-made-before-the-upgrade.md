@@ -1,5 +1,7 @@
 # A removal that was made before the upgrade
 
+Component: ledger. Status: current.
+
 **How it showed.** Three coordinators of `46d2fcaa` had added one site and removed another. We then upgraded them one at a time, and asked for a sum after each step.
 With two upgraded, and the third down or still old, the job waited for the removed site. After 120 s it would have failed. So a consortium that had lost a coordinator for good could not upgrade.
 

@@ -1,5 +1,7 @@
 # A job was called unknown too early
 
+Component: jobs. Status: current.
+
 Two faults in the kept jobs of [1431](1431-jobs-kept-beside-a-replaced-ledger.md). Both were found by reading, and each could lose a result that an analyst had been told of.
 
 **The answer came from the table alone.** A coordinator that kept an unfinished job fails it once both peers say that they have never heard of it, and it asks every 2 s.

@@ -1,5 +1,7 @@
 # Weights in the dispersion and in the classes
 
+Component: library. Status: current.
+
 **Showed.** With three rows in four of weight 0, standard errors were half those of R's `lm` and `glm`. `class_weight="balanced"` counted
 rows, so beside `sample_weight` the classes did not weigh the same. A sibling turned up in a sweep: rows of weight 0 with 99999 in a column
 made a Poisson fit fail with "no convergence", since zero times an overflow is NaN. In other families they cost three to four digits, through the

@@ -1,5 +1,7 @@
 # No standard error without a bound
 
+Component: library. Status: superseded by [6602](6602-newton-with-withheld-blocks.md).
+
 Replaces the approximation of [0256](0256-fitting-without-the-hessian.md) and [1136](1136-a-ridges-approximate-errors.md).
 
 **Showed.** Where sites withheld part of the Hessian, `summary()` tested by an approximate standard error. On `lending_club` a z was off by 128%.

@@ -1,5 +1,7 @@
 # One descent, and a second start in place of three checks
 
+Component: library. Status: current.
+
 Replaces the checks of [0760](0760-fits-without-a-hessian.md), [1230](1230-a-dependence-across-a-withheld-block.md) and [1345](1345-bfgs-stops-short-along-a-dependence.md),
 and the clamp of [1346](1346-scores-beyond-a-links-clamp.md).
 

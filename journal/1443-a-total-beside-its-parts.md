@@ -1,5 +1,7 @@
 # A total beside its parts
 
+Component: library. Status: current.
+
 **Showed.** `Ridge()` and `LogisticRegression()` refused principal, interest and their sum, which scikit-learn fits.
 
 **Cause.** The standard errors were suspected, but the coefficients drift too. On columns of amounts the default penalty is about 1e-10 of the data's curvature, and along the dependence it is

@@ -1,5 +1,7 @@
 # Weights reach everything that a fit learns
 
+Component: library. Status: current.
+
 Bug N7.
 
 **Showed.** In a sample that was stratified by `Home` and weighted back, a logit on that column's own weights of evidence had the slope 2.97. It must be -1.

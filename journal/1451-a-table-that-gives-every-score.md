@@ -1,5 +1,7 @@
 # A points table that gives every score
 
+Component: library. Status: current.
+
 Bug N5.
 
 **Showed.** For an applicant with no income the table gave 457 points and `score` 477. Its line "if missing" held only the indicator's points, and not those of the fill.

@@ -1,5 +1,7 @@
 # Levels merge with their neighbours in risk
 
+Component: library. Status: superseded by [6500](6500-the-library-reads-certified-bins.md).
+
 Bug N18.
 
 **Showed.** Three levels had bad rates of 3.4%, 5.2% and 7.7%, and a small lender had 35 defaults in the first. It was merged with the last, for an information value of

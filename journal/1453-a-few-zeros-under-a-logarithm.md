@@ -1,5 +1,7 @@
 # A few zeros under a logarithm
 
+Component: library. Status: current.
+
 Bug N21.
 
 **Showed.** With three zero incomes in 20,000 rows, `log(Income)` had a histogram of one bin, and a fit asked for a wider `where` or for `impute=<a number>`. Neither helps.

@@ -1,5 +1,7 @@
 # A fill by comparisons is a filter
 
+Component: library. Status: current.
+
 Withdraws the fill of [1453](1453-a-few-zeros-under-a-logarithm.md).
 
 **Question.** The gate refuses `replace(target = v, pattern = NaN, ...)` where an expression has 1 to 49 gaps. The client wrote the same fill as

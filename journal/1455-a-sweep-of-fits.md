@@ -1,5 +1,7 @@
 # A sweep of fits
 
+Component: library. Status: record.
+
 115 fits on 7,000 rows at two sites covered every family and penalty, weights from 1e-12 to 1e12 with many or few zeros, gaps, offsets, cohorts, rare levels, dependent columns and separation.
 Each result was judged by the Newton step that remained, computed on the pooled rows with statsmodels' links and a QR factor. The failures, and the fits with many round trips, were repeated
 with the client of `46d2fcaa`. No coefficient was off by more than 1e-9. Three things were mended in `glm.dml`.

@@ -1,5 +1,7 @@
 # A code is not a number
 
+Component: language. Status: current.
+
 A text cell is stored as its level's position, and the language took that for a number. A file with amounts such as `23276.06 EUR` gave a
 mean of codes, and `t(X) %*% X` on a table with one text column completed. The import now refuses more of such files, but no import can know every
 spelling, and a real text column in a regression is just as wrong.

@@ -1,5 +1,7 @@
 # A recorded script names levels
 
+Component: language. Status: current.
+
 `result_.script` is the evidence of a fit, and the guide says to run it again. It read `data1[, 1] == 1`. Once the level "arrears" was published
 before "bad", the same script completed with a model of another label. Three things in it could shift, and each now goes by name.
 

@@ -1,5 +1,7 @@
 # Which centralized run agrees (R7)
 
+Component: accuracy. Status: current.
+
 **The problem.** Eleven scripts were kept as known wrong answers because they were not refused. But promise 1 asks for the answer of *a* centralized computation, and nobody had
 looked for one. Each cure had been tried, and refused ordinary fits or slowed them ([1280](1280-an-index-that-a-loop-rounds.md), [1281](1281-a-late-turn-that-broadcasts-rounding.md),
 [1285](1285-a-count-kept-in-the-other-arms.md), [1286](1286-ties-in-loops-that-stay-open.md)).

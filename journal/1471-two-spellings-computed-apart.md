@@ -1,5 +1,7 @@
 # Two spellings of one sum, computed apart (R7, N16)
 
+Component: accuracy. Status: current.
+
 **How it showed.** With `a = rowSums(X * t(w))` and `b = X %*% w`, `mean(log(abs(a - b) + 1e-12))` was returned, as if `a - b` were zero in every row. So was `sum(a >= b)` after 256 other row sums,
 and `max(abs(a - b)) == 0`. Exact arithmetic agrees with all three, but NumPy does not.
 

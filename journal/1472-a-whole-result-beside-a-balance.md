@@ -1,5 +1,7 @@
 # A whole result beside a balance (R10)
 
+Component: accuracy. Status: current.
+
 **The first guess** was that [1287](1287-fractions-with-a-whole-sum.md) needed no cure. Its script returns the sum of exact arithmetic, which is a centralized computation.
 
 **Why that was wrong.** The balance can itself be made by rounding. In `t(a) %*% (b * 100 + share)`, let `a * b` be 0.1 * 3e10 in one row and 0.3 * -1e10 in the next. As doubles those cancel, and exactly they do not.

@@ -1,5 +1,7 @@
 # Seed 7277: a power of minus one
 
+Component: accuracy. Status: current.
+
 **How it showed.** The fuzzer once judged this seed wrong, and it was then right in over 500 repeats ([1357](1357-testers-and-two-more-checks.md)).
 
 **Wrong guesses.** That the vector kernels change their last bits once they are compiled: a reciprocal is a plain division there. That NumPy picks its loop by where its arrays lie: 8,000 runs of the oracle on a churned heap gave one answer.

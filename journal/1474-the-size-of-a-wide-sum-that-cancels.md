@@ -1,5 +1,7 @@
 # The size of a wide sum that cancels
 
+Component: accuracy. Status: current.
+
 **The problem.** Since [1480](1480-shift-each-cell-and-scale-once.md) a wide sum shifts each cell. A centred flag then has only two terms, 0.3 and -0.7, whose roundings
 lean one way and add up. Before, the raw zeros and ones were added exactly. On 200,000 rows with exactly 70% ones, `1 + 1000 * colSums(X - p)[1, 3]` was returned 7.6e-9 from exact
 arithmetic and 4.8e-9 from NumPy's pairwise sum, with an estimated error of 2.4e-10. The same sum of one column was refused.

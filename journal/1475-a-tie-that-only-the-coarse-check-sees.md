@@ -1,5 +1,7 @@
 # A tie that only the coarse check sees
 
+Component: accuracy. Status: current.
+
 The coarse check of ranges rests on wider ranges finding every kink that narrower ones do. One rule does not go by ranges alone: cells that tie for a row's extreme make a kink
 only if their *values* differ. The coarse recipe takes its scores from the folded product, so two can be equal there and a last place apart as written.
 

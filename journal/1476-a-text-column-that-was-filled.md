@@ -1,5 +1,7 @@
 # A text column that was filled
 
+Component: library. Status: current.
+
 [1460](1460-a-code-is-not-a-number.md) refuses `==` with a number that is no code. Of some 150 further spellings, those on filled columns erred both ways.
 After `replace(target=X, pattern=NaN, replacement=0)`, `X[, "home"] == 0` was refused. After `ifelse(is.na(X), 0, X)` the levels are gone, so `X[, "term"] == 36` counted no row.
 

@@ -1,5 +1,7 @@
 # Shift each cell, and scale each sum once
 
+Component: scan. Status: current.
+
 **Bugs R11 and R12, and a burst that no longer ended.** With seed 9401, 11 of 200 jobs were still running after 1,670 s.
 
 **How we knew.** A profile of the largest lender had 58% of its samples in the gate's term-by-term count. The fix of [1289](1289-a-shift-folded-into-a-sum.md)

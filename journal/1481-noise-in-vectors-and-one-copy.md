@@ -1,5 +1,7 @@
 # Noise in vectors, and one copy of each tile
 
+Component: scan. Status: current.
+
 **How we knew.** One lender of 60,000 rows ran the mix's 80 descents for 100 iterations, after [1480](1480-shift-each-cell-and-scale-once.md).
 The products had 25% of its samples, reading 14%, the gate's evidence 13%, ranges 12% and the perturbed run's noise 11%. A lone descent spent 77% on copying and checksums.
 

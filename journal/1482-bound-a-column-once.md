@@ -1,5 +1,7 @@
 # Bound a column once
 
+Component: scan. Status: current.
+
 **Problem.** A check of ranges on a standardized score took all 360 columns through interval arithmetic, at 125 µs a row. [1480](1480-shift-each-cell-and-scale-once.md) spared the
 descents that start from zero. Five such passes were left in the mix's 80 descents, and still had 12 to 15% of a lender's samples over 100 iterations. Any threshold on a fitted score pays one too.
 

@@ -1,5 +1,7 @@
 # Warming up is most of a short-lived node's work
 
+Component: scan. Status: current.
+
 **Problem.** The tests' total CPU, and no longer their order, kept `.ci/run` over 30 minutes ([1400](1400-one-queue-for-the-tests.md)). A task that only started four sites took over 150 CPU seconds.
 
 **Cause.** Every node runs made-up jobs at its start, so that a first burst meets compiled code. On two busy hyperthreads:

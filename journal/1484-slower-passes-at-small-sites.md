@@ -1,5 +1,7 @@
 # Slower passes at small sites: no gain shown
 
+Component: scan. Status: current.
+
 **Problem.** The burst with seed 9401 made 869 passes over the largest lender, where 310 would do, and read 7.4 TB. The lenders used 12,182 CPU seconds, of which the products need about 4,600 at that machine's best rate.
 
 **Guess.** A loop's pass may be stretched to only six times the reading. A lender of 21,000 rows can then make 18 passes while the largest makes one, each with short stacks, on cores that the largest needs.

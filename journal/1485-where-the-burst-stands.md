@@ -1,5 +1,7 @@
 # Where the burst stands, and what is left
 
+Component: benchmark. Status: superseded by [6002](6002-where-the-time-goes.md).
+
 All runs are `bin/larkspur bench --seed 9401` on 32 hyperthreads with AVX2. Every job completed and was right. At `46d2fcaa`, on another processor, 11 jobs were still running after 1,670 s.
 
 | Code | p99, s | Of CG and PCA | Passes | Lenders' CPU, s | Coordinators' |

@@ -1,5 +1,7 @@
 # The promises under faults, after the store's fourth format
 
+Component: testing. Status: record.
+
 Since `46d2fcaa` the archive holds tables ([1420](1420-the-archive-holds-tables.md)), membership is in the ledger ([1430](1430-membership-is-an-entry-in-the-ledger.md)), jobs are kept beside a snapshot
 ([1431](1431-jobs-kept-beside-a-replaced-ledger.md)), an attempt is closed after its end is stored ([1432](1432-an-attempt-is-closed-after-its-end-is-stored.md)), a block's checksum is verified after its
 arithmetic ([1481](1481-noise-in-vectors-and-one-copy.md)), and a site could slow its passes further, which was [taken out later](1484-slower-passes-at-small-sites.md). So the second checker ran again, at `16f99afa`. The promises' ids are those of [1402](1402-past-verdicts-and-fault-runs.md).

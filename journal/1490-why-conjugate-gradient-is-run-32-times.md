@@ -1,5 +1,7 @@
 # Why conjugate gradient is run 32 times
 
+Component: accuracy. Status: current.
+
 **Problem.** In the burst, 21 jobs were run 30 more times (`CHEAP_RUNS_AFTER_PARTING`). Perturbed runs were 82% of the coordinator's samples for CG and PCA.
 
 **Wrong guess.** That `SwingingCells` picks up a cell of the residual late, when it is already tiny, so that it has not "died away" against its own short series.

@@ -1,5 +1,7 @@
 # A cheaper run at the centre
 
+Component: accuracy. Status: current.
+
 **Problem.** On one lender of 60,000 rows, the mix's 120 CG and PCA jobs cost the coordinator 687 CPU seconds and 96 GB of allocation, against the lender's 27 seconds.
 The allocation was no single thing. It was 80 turns of up to 33 runs, and in each turn a box, a stream or a hash key for each of some 360 columns, several times over.
 

@@ -1,5 +1,7 @@
 # A product that changed its bits
 
+Component: accuracy. Status: current.
+
 **How it showed.** The same CG on the same recorded replies gave one result in a fresh JVM, another a few seconds later, and a third in between.
 
 **Cause.** `Products` ended each dot product with `reduceLanes`, whose order is not specified. The interpreter adds the lanes one by one, and the compiled code in halves.

@@ -1,5 +1,7 @@
 # The products of a path
 
+Component: scan. Status: current.
+
 **Problem.** A descent that runs ahead asks each site for about seven passes of 5 to 32 points, and then for one of 300 points, given as two thin factors.
 The stacked products of the scan could take those as many vectors, but a proof cannot rest on them: they take a score's shift off afterwards, and add up 2,048 rows plainly.
 

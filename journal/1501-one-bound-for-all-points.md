@@ -1,5 +1,7 @@
 # One bound for all of a path's points
 
+Component: scan. Status: current.
+
 **Problem.** A path of 300 points and 331 columns has 100,000 cells. The gate must judge each as it would in a stepped loop, and twice if its column is shifted.
 A cohort of the smallest lender has 2,100 rows, whose products take a few milliseconds.
 

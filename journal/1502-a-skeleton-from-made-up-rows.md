@@ -1,5 +1,7 @@
 # A skeleton from made-up rows
 
+Component: accuracy. Status: current.
+
 **Problem.** The residuals along a path have a low rank, so a site can multiply the design with a few combinations of them. The model in NumPy chose those by a pivoted QR
 of the first 2,048 rows. That has two faults at a site.
 

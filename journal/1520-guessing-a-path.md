@@ -1,5 +1,7 @@
 # Guess a descent's path: which points to ask for, and when to stop
 
+Component: accuracy. Status: current.
+
 **Problem.** A loop that runs ahead needs its whole path, to about ten digits, before the sites evaluate it. The guess was half of the
 sites' remaining work, and heavy ball was the worst: a NumPy model took 13 to 16 passes and 320 to 460 gradients on 60,000 rows.
 The guess is trusted with nothing, so only its cost counts. We kept the design of `0271`: Gaussian rows, and an interpolant over made-up rows.

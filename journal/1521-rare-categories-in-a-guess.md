@@ -1,5 +1,7 @@
 # Learn each column's tail while guessing
 
+Component: accuracy. Status: current.
+
 **Problem.** On standardized `lending_club`, a pass of `1520` gained only half a digit. A rare category's rows lie up to 75 deviations out,
 where the sigmoid is flat, so Gaussian rows have the wrong curvature in that column. Means and covariances cannot show that.
 

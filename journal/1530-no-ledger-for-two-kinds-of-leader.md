@@ -1,5 +1,7 @@
 # No ledger has two kinds of leader
 
+Component: ledger. Status: current.
+
 **Problem.** [1433](1433-a-removal-made-before-the-upgrade.md) left a wrong answer that only the manual forbade. An upgraded leader admits a site, and records that under `federation/membership/`.
 An old coordinator that does not list the site then leads, finds nothing under `federation/listing/`, and completes jobs without its rows. Both spoke protocol 3, so they shared a ledger.
 

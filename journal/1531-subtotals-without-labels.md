@@ -1,5 +1,7 @@
 # Subtotals without labels, and `==` on a whole table
 
+Component: import. Status: superseded by [5100](5100-L16-I4-the-owner-states-the-rows.md).
+
 ## Subtotals
 
 A file without keys whose groups each have an unlabelled subtotal was imported whole, so every sum doubled. [1411](1411-lines-files-and-names.md) finds only a total that is half of its column.

@@ -1,5 +1,7 @@
 # A site announces its currencies
 
+Component: import. Status: superseded in part by [5200](5200-K2-a-site-states-its-currency.md).
+
 **Problem.** Only a draft from several files compared currencies. Real lenders draft alone, so under an agreed schema euros were added to dollars.
 
 | Option | Against |

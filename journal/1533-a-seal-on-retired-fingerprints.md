@@ -1,5 +1,7 @@
 # A checksum for the fingerprints of a retired table
 
+Component: store. Status: current.
+
 **Problem.** [1423](1423-what-a-publication-believes.md) checks fingerprints against their table, which a retired version no longer has. One flipped bit in a key let a version through that differed from it in one row.
 A lost file stopped the dataset's publications, with no way on.
 

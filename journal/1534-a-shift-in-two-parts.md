@@ -1,5 +1,7 @@
 # A shift in two parts
 
+Component: accuracy. Status: current.
+
 **Problem.** [1474](1474-the-size-of-a-wide-sum-that-cancels.md) left `1 + 200 * colSums(X - p)[1, 3]` 1.5e-9 from exact arithmetic. A centred flag has two terms, whose roundings lean one way.
 
 | Option | Outcome |

@@ -1,5 +1,7 @@
 # A job names its sites
 
+Component: jobs. Status: current.
+
 **Problem.** One lender that was down, or had 47 defaults, blocked every job on its datasets. `X["lender-01", ]` chose rows, but the job still pinned every holder.
 
 | Option | Against |

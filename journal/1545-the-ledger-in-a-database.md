@@ -1,5 +1,7 @@
 # The ledger's rows in SQLite, and its large results in files
 
+Component: ledger. Status: current.
+
 **Problem.** All rows were on the heap, and a snapshot wrote them all as JSON every 4,096 entries. That fixed the limit at 100,000 jobs, which a steady
 stream reached in about ten minutes, while its rate fell from 219 to 117 jobs a second.
 

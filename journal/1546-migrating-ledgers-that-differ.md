@@ -1,5 +1,7 @@
 # Migrating ledgers that may differ, and restoring a backup
 
+Component: ledger. Status: current.
+
 **Problem.** Three ledgers of formats 1 to 3 stop at different entries, some never committed, and a fault of format 2 could leave them with different jobs under
 the same snapshot. The repair protocol that mended this is gone.
 

@@ -1,5 +1,7 @@
 # The ledger with two million jobs
 
+Component: ledger. Status: record.
+
 Measured with the parts of `verification/benchmarks/ledger.py`. Three coordinators with 1 GiB of heap each, one site and the Python clients shared four cores, and one disk
 that other work used too. Eight clients ran `print(1)` in a loop. The full database had 4.2 GB. A standstill is the longest time in which no client's job ended.
 

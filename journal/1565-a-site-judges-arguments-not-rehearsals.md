@@ -1,5 +1,7 @@
 # A site judges arguments, not rehearsals
 
+Component: disclosure. Status: current.
+
 **Problem.** An approval bound one text with one set of arguments. One logit of three columns took eight approvals in turn, and nine ordinary calls of the Python
 client made 151 different scripts. The only workable policy was `"*"`, under which rows can be read.
 

@@ -1,5 +1,7 @@
 # Declared segments are not enough
 
+Component: disclosure. Status: superseded in part by [6400](6400-certified-groups.md).
+
 **Wrong guess:** that a cohort made of declared segments is safe because the gate passes it. `term == "long"` and `term == "long" & region == "west"` are both wide, and differ
 by the one long loan in the east. To allow only conjunctions does not help, since inclusion and exclusion give every combination.
 

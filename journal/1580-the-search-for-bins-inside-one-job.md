@@ -1,5 +1,7 @@
 # The search for bins inside one job
 
+Component: library. Status: superseded by [6500](6500-the-library-reads-certified-bins.md).
+
 **Problem.** The Python client searched for bins itself. Each step of the search was a job with a script of its own, in which the edges were literals.
 Nine ordinary calls made 151 different scripts and the tutorial took 327 jobs, so no owner could approve any of it.
 

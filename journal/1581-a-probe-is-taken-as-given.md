@@ -1,5 +1,7 @@
 # A probe's answer is taken as given
 
+Component: library. Status: current.
+
 **Problem.** With [the search inside one job](1580-the-search-for-bins-inside-one-job.md), a validation still took 16 s, as it had in 14 jobs. A profile of the largest site put 64% of its time in checks of ranges.
 A score is rounded, and each probe compares it with an edge. So each of some thousand probes was asked by the script, by two perturbed runs, twice more with amplified errors, and once with ranges.
 

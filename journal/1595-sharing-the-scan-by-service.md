@@ -1,5 +1,7 @@
 # Sharing the scan by the service that a job has had
 
+Component: scan. Status: current.
+
 **Problem.** Five classes, an urgent flag with four ways in, a weight that depended on the other weights and a backoff from busy cores all guessed at how much service a job had had. They read the clock and the job's cache of vectors, so they could be tried only on a cluster. And the burst was changing: 19 shared tables, and then about eight passes of 5 to 80 gradients for each descent.
 
 **Decision.** `SharingPolicy` has no thread, lock or clock. It adds up each job's operations a row, which gives its `ServiceLevel`. Each level has one reader of a table, and a fixed part of the time that earlier levels leave. One rule slows a reader while most of its work is away. Spark's gateway batches by the same levels.

@@ -1,5 +1,7 @@
 # Planning a step, and the links' threads
 
+Component: jobs. Status: current.
+
 **Problem.** A site compiled each step's recipe anew, on the one thread that moved the bytes of all its links. gRPC forbids blocking there. The site also dialled an address that it had looked up itself, which bypasses gRPC's detection of a proxy.
 
 ## Preparing a recipe once: not built

@@ -1,5 +1,7 @@
 # A quadratic shows in its steps, but that was not enough
 
+Component: accuracy. Status: current.
+
 **Problem.** 26 of the burst's 80 CGs took 32 perturbed runs, because two runs part by some 5% and meet again ([1490](1490-why-conjugate-gradient-is-run-32-times.md)).
 Perturbed runs were 79% of the leader's samples, and the profile within a run was flat: no method had over 8%. Each run also kept its memory to the job's end, so over 4 GB were live.
 

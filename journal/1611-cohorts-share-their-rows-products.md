@@ -1,5 +1,7 @@
 # Cohorts share their rows' products
 
+Component: scan. Status: superseded in part by [6201](6201-one-table-for-each-curve-and-cohort.md).
+
 **Problem.** The burst's 19 cohorts hold 10.6 times the rows, and each X'X multiplied its own: 3.6 TFLOP. On AVX2 the kernel ran at about 30 GFLOP/s on a busy hyperthread, so only less work could help.
 
 | Option | By arithmetic, times the rows | |

@@ -1,5 +1,7 @@
 # Small costs at the centre
 
+Component: jobs. Status: current.
+
 After [1610](1610-a-quadratic-shows-in-its-steps.md) the leader's profile for CG and PCA was flat. These are shares of its samples in Java code, from one profile before and one after.
 
 | Change | Before | After |

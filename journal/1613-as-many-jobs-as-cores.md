@@ -1,5 +1,7 @@
 # As many jobs compute as there are cores
 
+Component: jobs. Status: current.
+
 **Problem.** With the descents run ahead, all 200 jobs do a second or so of arithmetic at the centre, each on its own thread and all at once. The leader filled a heap of 10 GB, and spent 39 CPU seconds in the kernel and
 31 in the collector, whose threads had to compete with 200 others. Jobs that share cores evenly also all finish last.
 

@@ -1,5 +1,7 @@
 # An energy that uses the damping
 
+Component: accuracy. Status: current.
+
 **Problem.** Two fifths of the burst's descents have a momentum of 0.5 to 0.9. The first design of the proof failed above about 0.77, which is ten jobs of 200, and the p99 is the third worst. Its energy grew by every rise
 in any one row's slope, and the worst row swings for 40 iterations. It also needed maxima over rows from the sites, which get worse as the rows grow.
 

@@ -1,5 +1,7 @@
 # Read a loop's rule from its errors
 
+Component: accuracy. Status: current.
+
 **Problem.** The proof holds for one recurrence, and analysts spell it in many ways: a velocity or two iterates, weight decay or a ridge, the step inside or outside the sum, a score carried in the rows.
 A recognizer that is wrong once gives a false proof.
 

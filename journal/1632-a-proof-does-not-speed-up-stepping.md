@@ -1,5 +1,7 @@
 # A proof does not speed up stepping, yet
 
+Component: accuracy. Status: current.
+
 **Problem.** A stepped descent sends each gradient twice, once for the perturbed run. The proof holds for stepped loops too, so I expected it to halve their arithmetic.
 
 It was built: each point went to the sites as a path of one, and a loop with momentum ended with one whole pass for its slopes. `b4dcba69` has it, in `SteppedPath`.

@@ -1,5 +1,7 @@
 # The burst, with loops run ahead
 
+Component: benchmark. Status: record.
+
 Seed 9502, on 32 hyperthreads with AVX2, in turn. These runs skipped the pooled batch and the comparison of answers, and gave up on a job after 200 s.
 
 | Code | p99, s | The last descent that ran ahead | The last CG | The lenders' CPU, s | The leader's |

@@ -1,5 +1,7 @@
 # A search for wrong answers from proven loops
 
+Component: accuracy. Status: record.
+
 **Problem.** Two earlier shortcuts for loops returned wrong answers. This one rests on a proof, so the proof and its code were read line by line, and then fuzzed.
 
 ## What reading found

@@ -1,5 +1,7 @@
 # Where a lender's time goes
 
+Component: benchmark. Status: superseded by [6002](6002-where-the-time-goes.md).
+
 **Problem.** With its descents running ahead, the burst took 3,500 processor seconds at the lenders, on an EPYC with AVX2 only. The kernels' own benchmark explained about half.
 
 **Measured.** One lender of 48,000 rows with all 200 jobs, on a Zen 5 with `-XX:UseAVX=2` that other work kept busy. It took 68 processor seconds, of which the profile saw 56. The rest is the compiler, the collector and the profiler.

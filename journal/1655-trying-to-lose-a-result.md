@@ -1,5 +1,7 @@
 # Trying to lose a result from the ledger's database
 
+Component: ledger. Status: current.
+
 **Question.** Can the ledger of [1545](1545-the-ledger-in-a-database.md) and [1546](1546-migrating-ledgers-that-differ.md) lose an acknowledged result?
 And are the tests that were replaced with it as strict as before?
 

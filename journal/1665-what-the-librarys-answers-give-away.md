@@ -1,5 +1,7 @@
 # What the library's answers give away
 
+Component: disclosure. Status: current.
+
 **Question.** An analyst has the raw API, and knows all of one borrower's row but the income or the default. Every site admits only the library, with two segment columns and two fold seeds. Can the analyst get either?
 
 **Yes, both.** The trial had three sites of 3,000 made-up loans and 12 columns. Every value below was compared with the data.

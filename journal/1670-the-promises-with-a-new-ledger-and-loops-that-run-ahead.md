@@ -1,5 +1,7 @@
 # The promises, with a new ledger and loops that run ahead
 
+Component: testing. Status: record.
+
 **Problem.** Since the promises were last checked under faults, the ledger moved to SQLite, descents began to run ahead, the scan got a new scheduler, and jobs learned to name their sites.
 
 ## The runs

@@ -1,5 +1,7 @@
 # A lone coordinator's second copy
 
+Component: ledger. Status: current.
+
 **Problem.** [1545](1545-the-ledger-in-a-database.md) left a lone coordinator, which is the default, with one copy of each row and result. Once the log was cut, one damaged
 file cost results that format 3 would have kept. Two tests had been weakened to fit.
 

@@ -1,5 +1,7 @@
 # Suspending jobs, in place of an overdraft and lent places
 
+Component: jobs. Status: current.
+
 **Problem.** A job waited for memory while it held some. To avoid deadlock one job could overdraw, and four more rules had grown around that ([0588](0588-one-analyst-held-the-jobs-memory.md),
 [1112](1112-an-overdraft-that-was-not-needed.md), [1211](1211-a-job-that-gave-way-for-ever.md), [1330](1330-jobs-that-wait-for-a-site-lend-their-places.md)). Still a large job could wait two days for another (H18),
 and two outages could take every thread (H26).

@@ -1,5 +1,7 @@
 # Sign-in, operators and revocation
 
+Component: operations. Status: current.
+
 **Problem.** A bank will not hand out tokens that never expire, beside its own directory. A stolen key could be shut out only by dropping its site's name. And nobody could see or stop another analyst's jobs.
 
 | Question | Chosen | Not chosen, and why |

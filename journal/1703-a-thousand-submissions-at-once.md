@@ -1,5 +1,7 @@
 # Where a thousand submissions spend their time
 
+Component: benchmark. Status: current.
+
 [1547](1547-two-million-jobs.md) accepted 1,000 jobs at once in 7.2 s on four cores, against an aim of 5, and did not say why.
 
 The same trial was run three times just after a start, with three coordinators, a site and the clients all on three cores of an overloaded machine. It took 21.0, 13.2 and 11.8 s.

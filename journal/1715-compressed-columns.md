@@ -1,5 +1,7 @@
 # Compressed columns
 
+Component: store. Status: current.
+
 **Problem.** At full size the disk sets the pace, and a site stored eight bytes for every flag. A prototype had packed public credit data nine times, bit for bit.
 
 ## Why not Parquet or Arrow

@@ -1,5 +1,7 @@
 # Blocks that stay in rows
 
+Component: store. Status: current.
+
 **Problem.** The kernels want rows, and a checked copy of rows is nearly a `memcpy`. Random doubles gain nothing from columns, and reading is 11% of the burst ([1645](1645-where-a-lenders-time-goes.md)).
 The guess was that a transposition in vectors would hide behind the wait for memory, and cost 30 ns a row. It does not.
 

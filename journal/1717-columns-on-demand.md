@@ -1,5 +1,7 @@
 # Columns on demand
 
+Component: store. Status: current.
+
 **Problem.** `sum(X[, 1])` read the whole table. Reading less leaves holes in a tile, and the kernels multiply whole ranges of columns by weights that are mostly zero. A stale NaN there spoils an answer.
 Zeros there are worse: the gate allows a column of zeros.
 

@@ -1,5 +1,7 @@
 # A table is a list of segments, cut by position
 
+Component: store. Status: current.
+
 **Problem.** A table was one file, named by one hash of all its rows. So a month's 2% meant importing, hashing and copying the whole book, on one thread.
 
 Where to cut was the decision. The scan, the cohorts' bitmaps, kept values, the workers' shards and masked exchange all find a row as block x 1,024 + offset, in every dataset that has the same keys.

@@ -1,5 +1,7 @@
 # A table of moments goes on from the last version's
 
+Component: scan. Status: current.
+
 **Problem.** Every publication discarded every X'X.
 
 | Option | Memory, for 400 columns | |

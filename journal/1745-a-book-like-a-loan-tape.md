@@ -1,5 +1,7 @@
 # A book like a loan tape
 
+Component: benchmark. Status: current.
+
 **Problem.** The benchmark's columns are random doubles of about one size. They compress 1.07 times, have no gaps, and the smallest lender of a small book defaults at 45%.
 Whatever real columns cost, it could not show.
 

@@ -1,5 +1,7 @@
 # Subtotals in part of a file, and sums that are chance
 
+Component: import. Status: superseded by [5100](5100-L16-I4-the-owner-states-the-rows.md).
+
 **Problem.** [1531](1531-subtotals-without-labels.md) cuts a column into groups from the top, and only in text files. Subtotals in Parquet, or in under half of a file, were imported as borrowers.
 Parquet had no check for a grand total either.
 

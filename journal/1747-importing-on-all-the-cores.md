@@ -1,5 +1,7 @@
 # Importing on all the cores
 
+Component: import. Status: current.
+
 **Problem.** One thread read a file cell by cell. The aim was five times the speed on eight cores. **That has not been shown, and from Parquet it is out of reach.**
 
 | For Parquet | Against |

@@ -1,5 +1,7 @@
 # Noise that is keyed on the rows
 
+Component: disclosure. Status: current.
+
 **Problem.** Two models with near penalties put a validation's edge on either side of one row, and the two tables then give its label: 29 labels in 37 jobs ([1665](1665-what-the-librarys-answers-give-away.md)).
 Fits must stay exact, and a call must give the same answer whatever ran before. Only the last option was built.
 

@@ -1,5 +1,7 @@
 # The same rows for every curve, and a site that looks for rare ones
 
+Component: disclosure. Status: current.
+
 Four more routes of [1665](1665-what-the-librarys-answers-give-away.md), none of which could be blurred.
 
 **Bins of `log(c)` and `log(1 + c)`.** The first plan was to blur `woe` too. But a logit on two bins' weights of evidence gives their exact event rates, and a ridge fit their incomes. So the sets themselves must agree.

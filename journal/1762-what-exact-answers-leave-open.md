@@ -1,5 +1,7 @@
 # What exact answers leave open
 
+Component: disclosure. Status: current.
+
 [1760](1760-noise-keyed-on-the-rows.md) and [1761](1761-the-same-rows-and-the-rare-ones.md) close each route that had been shown to work. This asks what is next to them.
 
 **Two cohorts, within a bin.** With a segment of 2.5% of 6,000 rows, `means` of income by debt for all, less the same without that segment, gave one borrower's exact income in two jobs. It is kept as a failing test.

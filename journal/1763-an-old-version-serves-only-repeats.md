@@ -1,5 +1,7 @@
 # An old version serves only repeats
 
+Component: disclosure. Status: current.
+
 **Problem.** A site deleted a version when its last job ended, so nobody could repeat last month's run. But an old version that answers new questions lets an analyst subtract two months at will.
 
 A repeat opens as a resumed attempt does, with a version for each site. Until now a site gave any version that it held to any attempt that named it. It now wants its own record, for both.

@@ -1,5 +1,7 @@
 # An AUC without bins
 
+Component: library. Status: superseded in part by [7800](7800-a-models-review.md).
+
 **Problem.** One validation gave its AUC as "0.225 to 1.000". The bounds of [0255](0255-auc-from-bins.md) let each rank be off by a whole unlabelled bin, and a bin needs 50 rows at the smallest lender.
 The ranks were slow too: their 128 clamps in each row made checks of ranges 65% of a site's time. And they could not take weights, or give a standard error.
 

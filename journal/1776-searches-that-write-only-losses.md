@@ -1,5 +1,7 @@
 # Searches that write only losses
 
+Component: library. Status: current.
+
 **Problem.** A grid of ten penalties by `cross_validate` is twenty jobs, bins every fold ten times, and leaves fifty models that differ by a hair. Each could then be validated, which is the route to labels in
 [1665](1665-what-the-librarys-answers-give-away.md). Stepwise selection among twenty columns would be hundreds of jobs.
 

@@ -1,5 +1,7 @@
 # A model as SQL
 
+Component: library. Status: current.
+
 **Problem.** A scorecard is deployed in a database, and must score there as it does in Python. The two engines differ from NumPy, and from each other:
 
 | | NumPy, as the client uses it | DuckDB | SQLite |

@@ -1,5 +1,7 @@
 # Where a validation's time went
 
+Component: library. Status: current.
+
 **Aim.** A fit, a validation and a five-fold cross-validation should together take a third of their time at `46d2fcaa`, and none should be slower.
 
 **Method.** The stand-in did not fit the three cores at hand. This is its generator's book with 210,000 rows and 400 columns, at four lenders behind links of 80 ms. The smallest has the stand-in's 21,000 rows, so the searches go as deep.

@@ -1,5 +1,7 @@
 # Plain sums compensate each addition
 
+Component: scan. Status: current.
+
 **Problem.** [1534](1534-a-shift-in-two-parts.md) left about 1e-11 of one-sided rounding in sums of one column, and of flags that were centred in the file. A script can magnify that past 1e-9.
 
 That entry rejected compensation as several times the work in the hottest loop. But the hottest loop is a gradient's, and a plain sum is mostly asked once.

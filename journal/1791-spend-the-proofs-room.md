@@ -1,5 +1,7 @@
 # Spend the proof's room
 
+Component: scan. Status: current.
+
 **Problem.** The burst's descents were proven to 0.8e-10 to 3.7e-10, of a tolerance of 1e-9. Unused room is arithmetic that the lenders need not do.
 
 All figures are counts, from the real guesser and skeletons on 960,000 generated rows of 331 columns. Means weigh five loops as the burst does.

@@ -1,5 +1,7 @@
 # Fills and clamps are bounded once
 
+Component: scan. Status: current.
+
 **Problem.** `bench --mix cleaned` gave no figure. On one lender of 48,000 rows with 50 jobs, 175 of 266 processor seconds went on checks of ranges, at 69 µs a row, and 12 jobs had ended after 100 s.
 A design with gaps or clamps had no bound for its columns.
 

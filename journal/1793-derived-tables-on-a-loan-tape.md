@@ -1,5 +1,7 @@
 # Derived tables on a loan tape
 
+Component: scan. Status: superseded in part by [6101](6101-the-prepared-column-in-the-scan.md).
+
 **Problem.** On the tape the gate withholds cells of X'X, so CG makes a pass in every turn, on columns that each job fills and caps for itself. One lender of 48,000 rows spent 179 processor seconds
 on scanning in the first minute of 20 jobs, and no CG had ended.
 

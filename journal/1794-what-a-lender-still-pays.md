@@ -1,5 +1,7 @@
 # What a lender still pays
 
+Component: benchmark. Status: superseded by [6002](6002-where-the-time-goes.md).
+
 **Problem.** The lenders' 1,500 processor seconds had to come to about 750. **They do not.** This entry says where the rest is, and what did not move it.
 
 All runs had four hyperthreads of a Zen 5 whose siblings were busy with other work. A loop of bare multiply-adds ran at 65 to 104 GFLOP/s, so only figures that were taken in turn compare well.

@@ -1,5 +1,7 @@
 # Half the work in a run
 
+Component: accuracy. Status: current.
+
 **Problem.** The coordinators took 350 of the burst's 1,850 CPU seconds.
 
 **The model.** All 200 jobs of seed 9505, two lenders of a book of 200,000 rows, and one warm coordinator with a heap of 10 GB, on three cores of a busy machine with AVX-512.

@@ -1,5 +1,7 @@
 # Conjugate gradient, known by its text
 
+Component: accuracy. Status: current.
+
 **Problem.** 26 of the burst's 80 CGs took 32 perturbed runs ([1490](1490-why-conjugate-gradient-is-run-32-times.md)). With a run at half its cost ([1805](1805-half-the-work-in-a-run.md)), perturbed runs
 were still 58 of the leader's 227 CPU seconds, and no method had over 7% of a run.
 

@@ -1,5 +1,7 @@
 # The collector, and the descents at the centre
 
+Component: jobs. Status: current.
+
 The model is that of [1805](1805-half-the-work-in-a-run.md). Each figure is one run, in CPU seconds.
 
 ## Descents

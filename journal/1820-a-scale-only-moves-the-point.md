@@ -1,5 +1,7 @@
 # An error in a column's scale only moves the point
 
+Component: accuracy. Status: current.
+
 **Problem.** Under two of four seeds, one of the burst's 80 descents was stepped: heavy ball near 0.9, on standardized columns. Rounding alone made its proof too wide. That one job read every table 300 times,
 and took a third of a lender's time.
 

@@ -1,5 +1,7 @@
 # Descents as people write them
 
+Component: accuracy. Status: current.
+
 **Problem.** Twelve scripts in the manner of textbooks were tried on `credit_data`. They keep the intercept apart, clamp before a logarithm, print a loss in each turn, or score rows that are held out. Each of those made a loop step.
 
 | Spelling | What was built | Round trips, stepped and now |

@@ -1,5 +1,7 @@
 # The burst, with every descent run ahead
 
+Component: benchmark. Status: record.
+
 Seed 9701, on 32 hyperthreads with AVX2, in turn. No answer was wrong. Jobs were given up after 240 s.
 
 | Code | p99, s | The longest wait | Of CG and PCA | Ran ahead | Passes | The lenders' CPU, s | The coordinators' |

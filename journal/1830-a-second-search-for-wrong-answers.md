@@ -1,5 +1,7 @@
 # A second search for wrong answers
 
+Component: accuracy. Status: record.
+
 **Problem.** [1806](1806-conjugate-gradient-by-its-text.md), [1820](1820-a-scale-only-moves-the-point.md) and [1821](1821-descents-as-people-write-them.md) added shortcuts to loops, where earlier ones had returned wrong answers.
 Their code was read, about 110 scripts were aimed at it, and the fuzzer got a family `textbook`.
 

@@ -1,5 +1,7 @@
 # Kept evidence serves only if a fresh audit would agree
 
+Component: scan. Status: current.
+
 **Problem.** After an append, a table of moments is audited from kept evidence ([1731](1731-moments-after-an-append.md)). Its test showed that every released cell is lawful. `AppendedAsAfreshTest` asks for more: the
 same release as at a site that has kept nothing, over three awkward months, with weights, cohorts and folds. Two of its first four seeds released cells that the fresh audit withheld.
 

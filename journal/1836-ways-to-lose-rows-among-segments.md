@@ -1,5 +1,7 @@
 # Ways to lose rows among segments
 
+Component: store. Status: current.
+
 All but the last were found by reading the store.
 
 **Labels that repeat last month's.** Rows without keys counted as appended already if the dataset had once grown by exactly them. Each file was judged alone, so sixty new loans were added and their sixty zeros were not.

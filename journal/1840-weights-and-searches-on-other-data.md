@@ -1,5 +1,7 @@
 # Weights and searches on other data
 
+Component: library. Status: record.
+
 **Question.** Do the validators' features give scikit-learn's and statsmodels' numbers on data for which they were not written? The trial had 9,000 made-up loans at three lenders that admit only the library,
 with gaps, ties, a level of 1%, a label with 4% of events, and four kinds of weight.
 

@@ -1,5 +1,7 @@
 # How much subtraction gives
 
+Component: disclosure. Status: record.
+
 [1762](1762-what-exact-answers-leave-open.md) read one income, with a segment of 2.5%. This asks what an ordinary policy gives: two terms, three periods and two fold seeds, at three lenders of 3,000 made-up loans.
 The analyst knows each borrower's debt, which names the row. Every value was compared with the data, and all were right.
 

@@ -1,5 +1,7 @@
 # A second reading of spare copies, suspension and access
 
+Component: testing. Status: record.
+
 **Problem.** [1700](1700-a-lone-coordinators-second-copy.md) to [1702](1702-sign-in-operators-and-revocation.md) had only the tests that were written with them.
 
 ## Found and mended

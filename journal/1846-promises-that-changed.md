@@ -1,5 +1,7 @@
 # Promises that changed
 
+Component: testing. Status: current.
+
 A check of promises is only as good as its list. This compares the manual with that of `df4cd4cb`.
 
 ## No longer promised, or narrower

@@ -1,5 +1,7 @@
 # A zero whose terms cancelled
 
+Component: accuracy. Status: current.
+
 **Problem.** Since [1790](1790-plain-sums-compensate-each-addition.md), a plain sum of matched pairs is exactly 0 in any order of the rows. No perturbed run moves a whole sum, and `WholeSums` doubted every whole sum but zero.
 So `sign(sum(x))` was answered, where NumPy gives rounding noise.
 

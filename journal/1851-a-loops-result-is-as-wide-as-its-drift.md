@@ -1,5 +1,7 @@
 # A loop's result is as wide as its drift
 
+Component: accuracy. Status: current.
+
 **Problem.** A loop cuts ranges back to 2^-44. So a value that drifts by 1e-4 left it with a narrow range, and a cap could hide the drift from every run ([1830](1830-a-second-search-for-wrong-answers.md#a-cap-after-conjugate-gradient)).
 
 **Decision.** Each perturbed run keeps the values that it computes in a loop and uses outside all loops (`LoopResults`). The replay widens such a value, cell by cell, to eight times the furthest run's distance (`LoopCut.afterLoop`).

@@ -1,5 +1,7 @@
 # What a held-out loss is bounded against
 
+Component: accuracy. Status: current.
+
 **Problem.** Seed 30700 of `textbook` takes `log(1 - p)` at scores beyond 16. It was 2.1e-9 from extended precision under a bound of 5e-10, and 7e-13 from NumPy ([1830](1830-a-second-search-for-wrong-answers.md)).
 The family then accepted a loss within its bound of either.
 

@@ -1,5 +1,7 @@
 # Four cases that look like honest ones
 
+Component: import. Status: current.
+
 **Rows without keys that equal an earlier month's.** [1836](1836-ways-to-lose-rows-among-segments.md) took them for a repeated command unless their loans came in the same folder. The command said so, but succeeded, and a script lost a month of labels.
 
 | Option | Against |

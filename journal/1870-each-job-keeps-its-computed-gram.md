@@ -1,5 +1,7 @@
 # Each job keeps the X'X of its computed columns
 
+Component: scan. Status: superseded by [6202](6202-a-solvers-table-and-sample.md).
+
 **Problem.** On the tape the gate withholds cells of X'X, so CG made a pass in every turn ([1793](1793-derived-tables-on-a-loan-tape.md)). Of 40 jobs on 210,000 rows and eight cores, none of the 16 CGs had ended after 300 s.
 
 A site can answer a turn from its own X'X, if the gate can judge the product on a sample of rows. The question was where the table and those rows should be.

@@ -1,5 +1,7 @@
 # What is left on the tape
 
+Component: benchmark. Status: superseded by [6002](6002-where-the-time-goes.md).
+
 After [1870](1870-each-job-keeps-its-computed-gram.md), the tape's 200 jobs were put to one lender of 48,000 rows, and stopped at 240 s. By then all 40 PCAs, 79 of 80 descents and 50 of 80 CGs had completed.
 Of the other CGs, 23 were still making round trips without passes. Seven, and the last descent, were making a pass in each turn.
 

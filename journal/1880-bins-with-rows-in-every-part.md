@@ -1,5 +1,7 @@
 # Bins with rows in every part
 
+Component: disclosure. Status: superseded by [6500](6500-the-library-reads-certified-bins.md).
+
 **Problem.** A bin's sums for two cohorts, or before and after an append, differed by one borrower: 162 of 1,002 incomes in 34 jobs, 16 defaults in 12, and 13 of 60 new incomes in two ([1841](1841-how-much-subtraction-gives.md)).
 Call a combination of segments and folds at one site a *part*, and its newly appended rows another. Each part was large, and each bin was, but nothing looked at where they cross.
 

@@ -1,5 +1,7 @@
 # Room for consumers on many threads
 
+Component: scan. Status: current.
+
 **Problem.** A consumer has an accumulator for each scan thread, and the heavy consumers had at most 256 MiB on any machine. So the more cores a site had, the fewer jobs shared a pass.
 This was seen in the code, while asking whether a run on 2 cores could stand for one on 16 ([1890](1890-the-burst-beyond-memory.md)).
 

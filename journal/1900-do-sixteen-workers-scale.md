@@ -1,5 +1,7 @@
 # Do sixteen workers scale?
 
+Component: workers. Status: record.
+
 **The question.** Eight workers reached 60 to 72% of linear on older code ([1403](1403-runs-on-separate-machines.md)). What do 2, 4, 8 and 16 reach now, where does the rest go, and can 16 reach 85%?
 One machine cannot say: its workers share cores, caches and memory, have no network between them, and are all equally fast.
 

@@ -1,5 +1,7 @@
 # Four faults of a machine
 
+Component: testing. Status: current.
+
 **Problem.** The promise checker killed, paused and cut off nodes, and changed their disks. Clocks that jump, stalled disks, vanished logs and a link that is down between two sites
 had each caused a bug before, but had tests only without the checker's load. [1911](1911-runs-of-the-promise-checks.md) has the runs.
 

@@ -1,5 +1,7 @@
 # Runs of the promise checks
 
+Component: testing. Status: record.
+
 Every run is here, failed ones too. Each had three or four cores of a machine whose load was 40 to 150. The engine was `8fce6086` for the rows marked *, and otherwise `488dee3e` or soon after.
 
 ## The independent check

@@ -1,5 +1,7 @@
 # Promises that nothing checked
 
+Component: testing. Status: current.
+
 [`docs/promises.md`](../docs/promises.md) now lists each promise beside its check. It was made from the manual, with [1846](1846-promises-that-changed.md) and
 [1670](1670-the-promises-with-a-new-ledger-and-loops-that-run-ahead.md). Most tests were matched by their names, and not read. A search of the tests for the manual's commands and options left these,
 which were tried once on a cluster of one site and one coordinator.

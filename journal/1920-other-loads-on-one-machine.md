@@ -1,5 +1,7 @@
 # Other loads on one machine
 
+Component: benchmark. Status: record.
+
 Only the plain burst had been timed on this engine, and only at sites that admit any script. `bench` gained `--approved`, `--lenders`, an analyst for each job, and the time until every job is accepted.
 
 Each row is one run on a quiet machine with 32 hyperthreads and AVX2. No job failed, every answer was within 9.5e-11 of NumPy's, and every boundary log was clean.

@@ -1,5 +1,7 @@
 # A database that vanishes
 
+Component: ledger. Status: current.
+
 **Problem.** A test deletes a lone coordinator's database folder, runs a job, and expects the coordinator to have stopped and come back. It failed in one whole run of three.
 The job had completed, and the coordinator had not yet stopped.
 

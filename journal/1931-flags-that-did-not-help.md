@@ -1,5 +1,7 @@
 # Flags that did not help, and what the burst still pays
 
+Component: benchmark. Status: record.
+
 **Problem.** A fifth of the pooled batch needs the nodes' 1,350 processor seconds to come to 1,050. A small lender threw away 231 pieces of compiled code during a burst, half of them
 for loop predicates and types that had been guessed from a profile. I expected 3 s a lender from switching those guesses off.
 

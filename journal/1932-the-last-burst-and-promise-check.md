@@ -1,5 +1,7 @@
 # The burst and the promises, with the last fixes
 
+Component: benchmark. Status: record.
+
 Both are of `7915a827`.
 
 ## The burst

@@ -1,5 +1,7 @@
 # An approval misses the path of a weighted loss
 
+Component: disclosure. Status: superseded by [5003](5003-an-approval-covers-a-masked-loss.md).
+
 *Superseded by [5003](5003-an-approval-covers-a-masked-loss.md).*
 
 ## The problem

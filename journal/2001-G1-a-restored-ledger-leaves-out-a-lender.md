@@ -1,5 +1,7 @@
 # G1: after a restore or accept-loss, jobs completed without a lender
 
+Component: ledger. Status: current.
+
 **Found by** an independent model-run test of backup, restore and the operator's procedures.
 
 **How it showed.** A ledger was restored from before a lender joined, or before it published a dataset, and started while that lender was down. A job completed with 200 rows and a mean of 103, for 800 and 704.

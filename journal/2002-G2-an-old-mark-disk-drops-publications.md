@@ -1,5 +1,7 @@
 # G2: a site with an old mark disk forgot confirmed publications, and deleted their last copy
 
+Component: store. Status: current.
+
 **Found by** an independent model-run test of a site's disks.
 
 **How it showed.** A site's `mark_dir` was put back from before a confirmed append. The site was healthy, a job counted 4,000 rows for 5,000, and the appended table was deleted from `state_dir`.

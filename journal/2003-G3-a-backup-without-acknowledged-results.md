@@ -1,5 +1,7 @@
 # G3: `backup` exited 0 without acknowledged results
 
+Component: ledger. Status: current.
+
 Found by an independent model-run test of backup and restore, in two forms.
 
 **A peer that had forgotten counted as a witness.** Three jobs completed on two coordinators. One was switched off and the other replaced by an empty machine.

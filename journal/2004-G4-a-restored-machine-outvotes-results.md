@@ -1,5 +1,7 @@
 # G4: a restored machine outvoted completed jobs, and the sound coordinator stayed stuck
 
+Component: ledger. Status: current.
+
 Found by an independent model-run test of backup and restore. The first half was known as L15 ([1861](1861-what-cannot-be-told-apart.md)).
 
 One coordinator is down. A second is snapshotted, and three jobs complete. All stop, the snapshot is put back, and the two that lack the jobs start first.

@@ -1,5 +1,7 @@
 # G5: an edited list of coordinators was accepted once the log had been cut
 
+Component: ledger. Status: current.
+
 Found by an independent model-run test of backup, restore and upgrade. With one name replaced at two of four machines, two pairs each elected a leader, and each answered 404 for the other's job.
 
 Once the last election has left the log, only Ratis's `raft-meta.conf` lists the members. It has no checksum, so `StoredMembers` took one replaced or added name for a damaged byte, and deleted the file.

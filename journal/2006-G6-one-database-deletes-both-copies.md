@@ -1,5 +1,7 @@
 # G6: one damaged database made a lone coordinator deny jobs and delete both copies of their results
 
+Component: ledger. Status: current.
+
 Found by an independent model-run test of damaged ledgers. The first database had lost its last writes, but its write-ahead log still gave it a current head. Three jobs were 404, and their files were gone from both folders
 40 s before the first background check began. A flipped bit in the schema did the same to new jobs.
 

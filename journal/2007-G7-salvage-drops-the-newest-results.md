@@ -1,5 +1,7 @@
 # G7: a salvage dropped the newest results
 
+Component: ledger. Status: current.
+
 Found by an independent model-run test of damaged ledgers. The first database lost its last page just before the spare had caught up. The coordinator said "going on with every job", and answered 503 for that result.
 
 `Salvage` took the first database whose rows added up, and looked for pieces only in the two databases. The entry that held the piece was older than the chosen head, so it was not replayed.

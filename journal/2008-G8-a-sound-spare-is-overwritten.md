@@ -1,5 +1,7 @@
 # G8: a sound spare was overwritten with a damaged copy
 
+Component: ledger. Status: current.
+
 Found by an independent model-run test of damaged ledgers. A result had a flipped bit in the first database, and the log was lost. The spare could not follow, was copied anew, and the last sound copy was gone.
 
 The copy was "proven sound" by a check that hashes rows, and no pieces. `PieceSources.mendFromSpare` now checks each piece of the copy, and takes a damaged one from the old spare, even if that spare's own header is damaged.

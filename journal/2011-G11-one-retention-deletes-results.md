@@ -1,5 +1,7 @@
 # G11: one coordinator's lower retention deleted everybody's results
 
+Component: ledger. Status: current.
+
 **Found by** an independent model-run test of backup, restore and the operator's procedures.
 
 **How it showed.** One coordinator of three had 30 s, and the others 30 days. All results were gone within a second of its first healthy answer as the leader.

@@ -1,5 +1,7 @@
 # G12: old settings, or a publication that was not confirmed, left a lender out of jobs
 
+Component: ledger. Status: current.
+
 **Found by** an independent model-run test of backup, restore and the operator's procedures. Both were documented limits.
 
 **How it showed.** A lone coordinator that restarted with last month's settings removed a running lender: 200 rows for 800. And a site served a new dataset although `publish` had failed for want of a leader, so a job gave 200 rows while that site was down, and 800 once it was up.

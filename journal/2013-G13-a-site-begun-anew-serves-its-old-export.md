@@ -1,5 +1,7 @@
 # G13: a site that began anew served an export with half its rows
 
+Component: store. Status: current.
+
 **Found by** an independent model-run test of backup, restore and the operator's procedures.
 
 **How it showed.** With `state_dir` and `mark_dir` lost, and `source_dir` left at the first export, a job completed with 1,000 rows for 2,000.

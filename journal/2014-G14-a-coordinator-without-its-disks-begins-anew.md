@@ -1,5 +1,7 @@
 # G14: a coordinator without its disks began a new ledger
 
+Component: ledger. Status: current.
+
 Found by an independent model-run test of backup and restore, and listed before as a limitation ([1307](1307-a-start-without-the-state-disk.md)).
 With both folders unmounted it answered 404 for a completed job, ran its request id again, and accepted jobs that the mounted disks then hid.
 

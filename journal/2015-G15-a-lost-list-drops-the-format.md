@@ -1,5 +1,7 @@
 # G15: with its list of versions lost, a running site imported without the dataset's format
 
+Component: store. Status: current.
+
 **Found by** an independent model-run test of a site's disks.
 
 **How it showed.** `publications.json` was deleted under a running site. The next append read -999 as an income, and the mean was -20 for 55. A skipped column was served too.

@@ -1,5 +1,7 @@
 # G16: a flipped bit dropped most of an analyst's jobs from the list
 
+Component: ledger. Status: current.
+
 Found by an independent model-run test of damaged ledgers. The list gave 5 of 20 jobs with status 200. It rests on the index `by_analyst`, which has no twin.
 
 The check at each start ([G6](2006-G6-one-database-deletes-both-copies.md)) finds such a bit. For one that flips later, `JobRows.newestOf` requires a page to be in order,

@@ -1,5 +1,7 @@
 # G17: a restored job used its stamps again
 
+Component: ledger. Status: current.
+
 **Found by** an independent model-run test of backup, restore and the operator's procedures.
 
 **How it showed.** A job that was unfinished in a backup completed in attempt 2, and after a restore in attempt 2 again, on another version. The site's log had one stamp twice.

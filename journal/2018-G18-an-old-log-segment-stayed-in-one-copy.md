@@ -1,5 +1,7 @@
 # G18: An old segment of the boundary log that was deleted from one copy was not restored
 
+Component: operations. Status: current.
+
 Found by an independent model-run test of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # N9: a checkpoint that failed was reported as durable
 
+Component: ledger. Status: current.
+
 **Found by** an independent model-run review of the code.
 
 **How it showed.** Only by reading. After any failure but the loss of the lead, such as a full heap, an attempt that waited for its piece went on as if it were stored.

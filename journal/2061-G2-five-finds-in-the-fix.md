@@ -1,5 +1,7 @@
 # G2: five finds in the fixes of G2 and I3
 
+Component: store. Status: current.
+
 **Found by** an independent model-run test of those fixes, on real processes. The tests are in `MissedPublicationTest`.
 
 **Mended: a rebuilt site passed the ledger's check without a confirmed append,** and served 2,200 rows for 4,000. Folders that it took in while it was behind used up numbers. On catching up with

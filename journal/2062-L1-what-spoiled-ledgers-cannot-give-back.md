@@ -1,5 +1,7 @@
 # L1: what ledgers that an earlier release spoiled cannot give back
 
+Component: ledger. Status: current.
+
 **Found by** a model's review of the journal, which did not say whether `InheritedJobs` had closed the remainder. This is by reading, and no code changed.
 
 | Remainder | Today |

@@ -1,5 +1,7 @@
 # G: the leads that had been seen once, or only read
 
+Component: ledger. Status: record.
+
 **Found by** an independent model-run test of disks, backups and restores, which had no time to follow them.
 
 **Mended: after a second rollback, `record-loss` used line 10^12 + 1 again,** and the site then served nothing. Only the log itself remembered the first loss. Its line is now noted in `mark_dir` too, so a log without it

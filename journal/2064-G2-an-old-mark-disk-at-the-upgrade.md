@@ -1,5 +1,7 @@
 # G2: at its first start after the upgrade, a site with an old or lost mark disk deleted a confirmed append
 
+Component: store. Status: current.
+
 **Found by** an independent model-run test of the upgrade. With an old `mark_dir` a job counted 4,000 rows for 4,300, and the last copy of the appended segment was deleted. With a lost one the site refused to serve, but only after deleting it.
 
 **Cause.** A state disk of format 5 has no list of versions, and the log no witness. The ledger had the right version under the number 0, and a migrated store, at number 1, took itself to follow any such version.

@@ -1,5 +1,7 @@
 # A coordinator that alone was restored kept its mark of a lost history
 
+Component: ledger. Status: current.
+
 Found by an independent model-run test of the fixes to restore. A backup was restored at one of three coordinators, which then caught up. When it later led, it refused jobs while an unrelated site was down.
 
 `HistoryLoss` marks a restored, partly salvaged or abandoned ledger, so that its leader distrusts what it says of the sites. The mark is written outside the log, so the other two never had it.

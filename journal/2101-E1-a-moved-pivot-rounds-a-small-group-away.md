@@ -1,5 +1,7 @@
 # E1: a moved pivot rounded a small group's sum away
 
+Component: accuracy. Status: current.
+
 **Found by** an independent model-run test of answers on sorted books.
 
 **How it showed.** A book begins with open loans of about 250,000, and ends with closed ones of 0 to 2 cents. The closed loans' mean balance, and `lm` on their flag, were 6e-9 to 5e-8 off, under an estimate of 3e-10. So were a weighted table, and a table that went on after an append.

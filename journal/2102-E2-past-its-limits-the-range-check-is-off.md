@@ -1,5 +1,7 @@
 # E2: past its limits the range check was off, and the job completed
 
+Component: accuracy. Status: current.
+
 **Found by** an independent model-run test of long fits. The limits were documented, but no wrong answer had been shown.
 
 **How it showed.** After 26 Hessians of 400 columns, `sum(fee >= mean(fee))` of a flat fee was 3,000 where NumPy has 0. After 1,024 whole sums, a branch on a balanced ledger was answered. Alone, both are refused.

@@ -1,5 +1,7 @@
 # E3: `is.code` was true between two neighbouring codes
 
+Component: language. Status: current.
+
 **Found by** an independent model-run test of the built-in functions.
 
 **How it showed.** On terms in half years, `is.code(term, seq(1, 3))` counted 1,248 loans for 739. With the codes 0 and 1, any share passed for a flag.

@@ -1,5 +1,7 @@
 # E4: the calls of `lapply` drew and wrote in the order in which they ran
 
+Component: language. Status: current.
+
 **Found by** an independent model-run test of loops against pooled runs.
 
 **How it showed.** Three calls waited for a count, and then drew a start with `rand`. The first and the third got each other's draws, and the result was 0.69 of its size from the pooled run's. Of two calls that wrote one output, the first won.

@@ -1,5 +1,7 @@
 # E5: where a joined value lay changed with a restart
 
+Component: joins. Status: current.
+
 **Found by** an independent model-run test that repeated jobs across restarts.
 
 **How it showed.** `atSite(cbind(loans, scores), 1)` gave a mean of 2,599, and after a restart 995.

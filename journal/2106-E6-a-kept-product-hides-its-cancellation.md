@@ -1,5 +1,7 @@
 # E6: a product with a kept X'X hid its cancellation
 
+Component: accuracy. Status: current.
+
 **Found by** an independent model-run test of loops under the default plan.
 
 **How it showed.** On columns that each lender had standardized, the sum of the scores came back 5e-7 off under an estimate of 4e-14. The two other plans refused it.

@@ -1,5 +1,7 @@
 # E7: `cov` took weights of another shape
 
+Component: language. Status: current.
+
 **Found by** an independent model-run test of the built-in functions.
 
 **How it showed.** `cov(x, y, as.matrix(2))` was 1.8e13 for -20.6.

@@ -1,5 +1,7 @@
 # E8: A masked product rounded equal cells alike
 
+Component: joins. Status: current.
+
 **Found by:** an independent model-run test of joins and the accuracy check.
 
 **How it showed.** A partner's rate had three standard values, or the code 99, in 400,000 rows. Its variance in a lender's cohort was 2.9e-9 from exact, under an estimate of 3.5e-10. NumPy was within 7e-15 in 22 orders.

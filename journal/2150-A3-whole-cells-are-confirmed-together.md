@@ -1,5 +1,7 @@
 # A3: a whole cell was refused for the sake of another
 
+Component: accuracy. Status: current.
+
 **Found by** the work of [1850](1850-a-zero-whose-terms-cancelled.md), which left a test that was expected to fail.
 
 **How it showed.** `s = colSums(D); s[1, 2] == 0` was refused, though the column is whole, because fractions in another column also added up to zero.

@@ -1,5 +1,7 @@
 # A1: a zero in a table of over 4,096 cells was taken for exact
 
+Component: accuracy. Status: current.
+
 **Found by** the work of [1850](1850-a-zero-whose-terms-cancelled.md), which left a test that was expected to fail.
 
 **How it showed.** The sign of a cell whose fractions cancel exactly at each site was answered.

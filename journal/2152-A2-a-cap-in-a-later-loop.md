@@ -1,5 +1,7 @@
 # A2: a later or outer loop capped a result that had few digits
 
+Component: accuracy. Status: current.
+
 **Found by** the work of [1851](1851-a-loops-result-is-as-wide-as-its-drift.md), which left a test that was expected to fail.
 
 **How it showed.** After conjugate gradient on a singular system, `for (j in 40:41) B = min(1e20 * w[j, ], cap)` returned the cap. So did a cap in a loop around the solver, and one in the solver's own loop.

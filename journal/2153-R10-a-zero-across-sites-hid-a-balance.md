@@ -1,5 +1,7 @@
 # R10: a zero across sites hid a balance that had rounded
 
+Component: accuracy. Status: current.
+
 **Found by** the work of [1472](1472-a-whole-result-beside-a-balance.md), which left it open without a case.
 
 **How it showed.** In `1 + t(a) %*% (b * 100 + share)` the products `a * b` cancel as doubles but not exactly, and the partner's shares add up to zero. The job completed, though with shares that add up to 900 it is refused.

@@ -1,5 +1,7 @@
 # R7: ties were held only to NumPy in any order of the rows
 
+Component: accuracy. Status: current.
+
 **Found by** a model's review of [1470](1470-which-centralized-run-agrees.md), which had closed eleven cases by that rule.
 
 **The rule now.** Another order of the rows counts only for a true tie, where exact arithmetic lies on the edge. Any other result must be within 1e-9 of exact arithmetic or of the stored rows' run, or be refused.

@@ -1,5 +1,7 @@
 # The fuzzer on aged books
 
+Component: accuracy. Status: current.
+
 **Problem.** The fuzzer drew none of the data or scripts behind E1 to E4.
 
 **Decision.** A new family, `portfolios`, so that the others keep their seeds. Its books have closed loans of a few cents beside large ones, are sorted, and get rows of another scale appended after the sites have kept their products. Its scripts add text columns, `lapply`, folds and fits of up to 250 turns. The oracle cannot know a site's folds, so they are only summed over. No fit is long enough to pass the limit of 4 million cells.

@@ -1,5 +1,7 @@
 # C1: Gaps were filled with a column's largest value
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run test of the Python client and the library.
 
 **How it showed.** At sites that admit only the library, one lender lacked three cells of `arrears`. `impute="median"` filled every lender's gaps with 3, where the median is 0, and the slope was 0.42 for 0.76.

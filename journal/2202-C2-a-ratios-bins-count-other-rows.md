@@ -1,5 +1,7 @@
 # C2: The bins of a ratio counted other rows than they held
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run test of the Python client and the library.
 
 **How it showed.** At sites that admit only the library, 11 of 12 bins of `price / loan` were miscounted, one with 738 loans for 156. The slope on the column's own weights of evidence was -1.004.

@@ -1,5 +1,7 @@
 # C3: A one-hot fit merged a large level
 
+Component: library. Status: current.
+
 **Found by:** a model-run check of monthly appends ([1880](1880-bins-with-rows-in-every-part.md)), and again by an independent model-run test of the client.
 
 **How it showed.** After an append of 60 loans with one on a trailer, all 619 trailers shared the coefficient of houses: a default rate of 0.29 for 0.51, with no warning.

@@ -1,5 +1,7 @@
 # C4: Rows scored in Python or SQL were not read as the sites read them
 
+Component: library. Status: current.
+
 **Found by:** independent model-run tests of the client, and of how it uses DuckDB.
 
 **How it showed.** A lender's own export had a mean probability of 0.27 at the sites and 0.11 at home, since it wrote two spaces in a level and `\N` for a gap. A 32-bit 0.8 fell beyond an edge of 0.8. In a session in Berlin, DuckDB moved 603 of 4,000 scores.

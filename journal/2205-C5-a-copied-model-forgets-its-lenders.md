@@ -1,5 +1,7 @@
 # C5: A copied or pickled model forgot which lenders it may use
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run test of the Python client and the library.
 
 **How it showed.** A deep copy of a model whose client was `consortium.without("outlier")` was fitted on all three lenders: a slope of 0.14 for 1.02.

@@ -1,5 +1,7 @@
 # C6: A recorded fit, run after an append, held a coefficient at 0
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run test of the Python client and the library.
 
 **How it showed.** Every `term` was 36 in the fit. After loans of 60 months were appended, the recorded job gave it 0, where statsmodels has 0.056.

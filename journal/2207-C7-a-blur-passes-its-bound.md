@@ -1,5 +1,7 @@
 # C7: A validation's blur passed its stated bound
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run test of the Python client and the library.
 
 **How it showed.** Ten of 200 bands were off by more than the 11 rows that the manual allows.

@@ -1,5 +1,7 @@
 # C9: One new level ended the validation of every earlier model
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run test of the Python client and the library.
 
 **How it showed.** After the lenders published a new `channel`, a saved model could not be validated, even on a year without it.

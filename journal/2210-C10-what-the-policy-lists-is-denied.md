@@ -1,5 +1,7 @@
 # C10: a listed weight, and a declared segment of a one-column dataset, were denied
 
+Component: library. Status: current.
+
 **Found by** an independent model-run test of the Python client.
 
 **How it showed.** `offset="log(months)"` was denied although the policy listed it. `where=products.term == "long"` was denied if `products` had no other column.

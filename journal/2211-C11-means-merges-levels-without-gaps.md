@@ -1,5 +1,7 @@
 # C11: `means(by=)` merged levels that every site would release
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run test of the Python client and the library.
 
 **How it showed.** Where only the self-employed lacked incomes, the table by job had one row. A grade without defaults was merged with the next.

@@ -1,5 +1,7 @@
 # C12: The search for bins ended at about the eighth digit
 
+Component: library. Status: superseded by [6500](6500-the-library-reads-certified-bins.md).
+
 **Found by:** an independent model-run test of the Python client and the library.
 
 **How it showed.** Ten long branch numbers got two bins, and an information value of 0.000009 for 0.53.

@@ -1,5 +1,7 @@
 # C13: A date compared with 20220101 selected the wrong cohort
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run test of the clients.
 
 **How it showed.** `where="opened < 20220101"` counted 4,000 rows for 1,996, in Python and in a library formula. A script with the same test is refused.

@@ -1,5 +1,7 @@
 # C14: Procedures computed with a text column's codes
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run test of the clients.
 
 **How it showed.** `library:means` of a `term` such as "6 months" gave 2.47 for 44.8 at sites that admit any script. The manual's example of an owner's procedure did so at any site.

@@ -1,5 +1,7 @@
 # C15: A client that polled with a short timeout never left a silent leader
 
+Component: jobs. Status: current.
+
 **Found by:** an independent model-run test of the clients.
 
 **How it showed.** With the leader paused, `job.result(timeout=3)` failed 13 times in 65 s, while a new client had the result.

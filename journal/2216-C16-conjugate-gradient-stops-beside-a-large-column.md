@@ -1,5 +1,7 @@
 # C16: `ridge_cg` gave about 0 for every coefficient beside a very large column
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run test of the clients.
 
 **How it showed.** Beside the square of an income of five million, two slopes of 2.98 and -0.98 came back as 1e-27, under an estimated error of 8e-14.

@@ -1,5 +1,7 @@
 # C17: `site(...)` in a formula took a name that is no site's
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run test of the clients.
 
 **How it showed.** `where=!site("A")`, at sites `a` and `b`, counted all the rows.

@@ -1,5 +1,7 @@
 # The same fits under both policies
 
+Component: library. Status: current.
+
 **Question.** Three guards had each changed a model in silence (C1 to C3). The tests missed them because they compared a fit with statsmodels on the model's *own* features. Would a reference that prepares the columns itself find more?
 
 **The test.** `test_both_policies.py` draws 40 fits: one of five estimators, two of ten columns, an encoding, a fill and a cohort. Half come before an append, and half after.

@@ -1,5 +1,7 @@
 # A label that is a condition made non-events of rows without an outcome
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run test of the Python client and the library, which saw it once.
 
 **How it showed.** One lender's 5,000 rows with no outcome entered a logit on `Status == "bad"` as good loans. The plain column is refused as a label.

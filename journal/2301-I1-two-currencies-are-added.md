@@ -1,5 +1,7 @@
 # I1: two currencies were added if a header differed in case
 
+Component: import. Status: current.
+
 **Found by.** An independent model-run test of the import, which published ordinary exports to a cluster.
 
 **How it showed.** South had `AMOUNT` in CAD, and north `amount` in USD. The sum completed.

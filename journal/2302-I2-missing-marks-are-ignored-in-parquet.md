@@ -1,5 +1,7 @@
 # I2: marks for missing cells were ignored in Parquet
 
+Component: import. Status: current.
+
 **Found by.** An independent model-run test of the import, which published ordinary exports to a cluster.
 
 **How it showed.** With `"missing": ["9999"]`, a mean score was 2,542 for 678.

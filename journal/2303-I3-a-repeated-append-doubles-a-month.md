@@ -1,5 +1,7 @@
 # I3: running an append twice added a month twice
 
+Component: import. Status: superseded by [5101](5101-I40-I7-an-append-needs-a-stored-key.md).
+
 **Found by** an independent model-run test of importing and publishing.
 
 **How it showed.** Two datasets without keys differed in length by exactly one month. The same append, run again, added that month to the shorter one: a mean of 222 for 177.

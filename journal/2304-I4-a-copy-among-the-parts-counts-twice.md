@@ -1,5 +1,7 @@
 # I4: a copy among the parts was counted twice
 
+Component: import. Status: superseded by [5100](5100-L16-I4-the-owner-states-the-rows.md).
+
 **Found by.** An independent model-run test of the import, and a second one of the first fix.
 
 **How it showed.** `Copy of part-1.csv` gave 800 rows for 600, and the parts' concatenation 1,200. After the first fix, `unsecured_2024.csv` was refused beside `secured_2024.csv`, even with keys, and an edited copy named `part-3.csv` was still read.

@@ -1,5 +1,7 @@
 # I5: summary lines became loans, and a loan was dropped as a total
 
+Component: import. Status: superseded in part by [5100](5100-L16-I4-the-owner-states-the-rows.md).
+
 **Found by.** An independent model-run test of the import, and a second one of the first fix ([2801](2801-seven-finds-against-the-import-and-the-library.md)).
 
 **How it showed.** `Average` above `Total` gave 2,001 rows for 2,000. A last loan that began with the level `Lump sum` was dropped.

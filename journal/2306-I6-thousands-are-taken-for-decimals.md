@@ -1,5 +1,7 @@
 # I6: `12.500` was read as 12.5
 
+Component: import. Status: current.
+
 **Found by.** An independent model-run test of the import, which published ordinary exports to a cluster.
 
 **How it showed.** A mean of 47.22 for 47,220, in Parquet text, and among semicolons beside grades such as `2.1`. Dates took their order from other columns in the same way.

@@ -1,5 +1,7 @@
 # I7: durations were read as raw ticks
 
+Component: import. Status: current.
+
 **Found by.** An independent model-run test of the import, which published ordinary exports to a cluster.
 
 **How it showed.** The same delays had a mean of 4.9e15 at one lender, and 4.9e12 at another.

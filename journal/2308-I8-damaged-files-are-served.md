@@ -1,5 +1,7 @@
 # I8: damaged Parquet and gzip files were served
 
+Component: import. Status: current.
+
 **Found by.** An independent model-run test of the import, which published ordinary exports to a cluster.
 
 **How it showed.** A page with a flipped bit gave a wrong amount. Rows added to a `.csv.gz` with `>>` were dropped.

@@ -1,5 +1,7 @@
 # I9: the level `NAT` became a missing cell
 
+Component: import. Status: current.
+
 **Found by.** An independent model-run test of the import, which published ordinary exports to a cluster.
 
 **How it showed.** 400 of 600 cells were missing.

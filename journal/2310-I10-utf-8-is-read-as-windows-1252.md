@@ -1,5 +1,7 @@
 # I10: a month in UTF-8 was read as Windows-1252
 
+Component: import. Status: current.
+
 **Found by.** An independent model-run test of the import, which published ordinary exports to a cluster.
 
 **How it showed.** `Köln` became `(other)` in an append.

@@ -1,5 +1,7 @@
 # I11: an export beside the sites' folders was left out
 
+Component: import. Status: current.
+
 **Found by.** An independent model-run test of the import, which published ordinary exports to a cluster.
 
 **How it showed.** With `data/east.zip`, jobs counted 400 of 600 rows.

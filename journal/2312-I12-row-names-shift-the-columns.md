@@ -1,5 +1,7 @@
 # I12: R's row names shifted every column
 
+Component: import. Status: current.
+
 **Found by.** An independent model-run test of the import, which published ordinary exports to a cluster.
 
 **How it showed.** `amount` held the row numbers, when the last column was empty.

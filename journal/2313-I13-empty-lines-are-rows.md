@@ -1,5 +1,7 @@
 # I13: empty lines were rows in a file of one column
 
+Component: import. Status: current.
+
 **Found by.** An independent model-run test of the import, and a second one of the first fix.
 
 **How it showed.** 400 values gave 401 rows with an empty last line, and 801 with CR CR LF. After the first fix, three parts gave 520 rows for 600.

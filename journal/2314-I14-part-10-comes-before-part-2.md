@@ -1,5 +1,7 @@
 # I14: `part-10` was read before `part-2`
 
+Component: import. Status: current.
+
 **Found by.** An independent model-run test of the import, which published ordinary exports to a cluster.
 
 **How it showed.** Nine keyless parts and an append gave other folds than all ten.

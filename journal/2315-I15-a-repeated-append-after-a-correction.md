@@ -1,5 +1,7 @@
 # I15: an append that was repeated after a correction or an erasure doubled its rows
 
+Component: import. Status: superseded by [5101](5101-I40-I7-an-append-needs-a-stored-key.md).
+
 **Found by** an independent model-run test of publishing.
 
 **How it showed.** A month without keys was appended, an earlier borrower was erased, and the append was run again: 2,659 rows for 2,359.

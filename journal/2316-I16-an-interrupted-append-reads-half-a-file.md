@@ -1,5 +1,7 @@
 # I16: an interrupted append read a file that was being exported again
 
+Component: import. Status: current.
+
 **Found by** an independent model-run test of the operator's tools.
 
 **How it showed.** A load was stopped during `publish --append`, and run again. The first import went on at the site, took the half-written file for a whole one, and served 24,500 rows for 22,000.

@@ -1,5 +1,7 @@
 # L16: a subtotal of a few round amounts is imported as a loan
 
+Component: import. Status: superseded by [5100](5100-L16-I4-the-owner-states-the-rows.md).
+
 **Found by** the simulation of [1746](1746-subtotals-and-chance.md). **Still open,** and no reading of the cells can close it.
 
 **How it shows.** 500 multiples of 500 have no key, and one unlabelled line holds the sum of the four above it. It is served as loan 501.

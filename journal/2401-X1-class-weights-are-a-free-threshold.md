@@ -1,5 +1,7 @@
 # X1: class weights were a free threshold in any numeric column
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of disclosure at sites that admit only the library.
 
 **How it showed.** `glm` with `label=income`, `non_event_weight=T` and `event_weight=T-1` completed. Twenty-four such fits gave four incomes to the cent, and the audit was clean.

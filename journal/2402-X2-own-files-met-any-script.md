@@ -1,5 +1,7 @@
 # X2: A local cluster let any script read the user's own files
 
+Component: operations. Status: current.
+
 Found by an independent model-run test of privacy. It had been listed as part of S1.
 
 ## How it showed

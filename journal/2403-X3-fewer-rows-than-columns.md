@@ -1,5 +1,7 @@
 # X3: X'X of fewer rows than columns gave every row's income
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of disclosure at sites that admit only the library and approved scripts.
 
 **How it showed.** With `data=defaults`, a dataset of one column, `pca_eigen` on a fold of 139 rows and 180 columns of `loans` gave all 139 incomes. So did X'X before and after an append of 60 rows to 80 columns.

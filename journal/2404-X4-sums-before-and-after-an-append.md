@@ -1,5 +1,7 @@
 # X4: sums in bins, before and after an append, gave the new rows
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of disclosure at sites that admit only the library and approved scripts.
 
 **How it showed.** Four routes gave single new borrowers' incomes or intervals: a fit on an old `prepare`, an open site's dataset as `data`, `histogram`, and an approved report.

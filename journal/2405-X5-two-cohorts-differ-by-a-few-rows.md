@@ -1,5 +1,7 @@
 # X5: two cohorts differed by a few rows in a bin or a flag
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of disclosure at sites that admit only the library and approved scripts.
 
 **How it showed.** Subtracting two cohorts' answers gave totals over 12 to 23 rows, the income of the one flagged short loan, and through `validate` one income between two models' edges. A threshold of 500 changed none of that.

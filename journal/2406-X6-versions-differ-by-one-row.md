@@ -1,5 +1,7 @@
 # X6: two versions differed by one row in a bin, and the manual's erasure gave the borrower away
 
+Component: disclosure. Status: superseded in part by [7000](7000-rolling-books.md).
+
 **Found by** an independent model-run test of disclosure at sites that admit only the library.
 
 **How it showed.** The same table of means before and after a publication gave 16 incomes of dropped rows, 13 rises of changed rows, and one row that was added among old keys. An erasure with 49 new loans gave the erased income.

@@ -1,5 +1,7 @@
 # X7: two groupings, columns or segments that nearly coincide gave a whole row
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of disclosure at sites that admit only the library and approved scripts.
 
 **How it showed.** The means by `region` less those by `branch` gave the one borrower who had moved. `months >= 36` less `term == "long"` did the same.

@@ -1,5 +1,7 @@
 # X8: an amount that is mostly one standard value gave its one exception
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of disclosure at sites that admit only the library and approved scripts.
 
 **How it showed.** The mean and the mean square of `limit` by `home` gave the one boat whose limit was not 5,000.

@@ -1,5 +1,7 @@
 # X9: any analyst could steer an approved fit by naming its sites
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of disclosure at sites that admit only the library and approved scripts.
 
 **How it showed.** Eleven runs of one approved least-squares step, on different sets of lenders, gave a cell of X'X that rested on one row.

@@ -1,5 +1,7 @@
 # X10: an erased borrower's rare value stayed in the stored schema
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of erasure. [2607](2607-M7-kept-versions-fill-the-workers.md) has its other half, the rows that workers kept.
 
 **How it showed.** After all the manual's steps, the employer that only the erased borrower had was still in a `.schema` file on both disks.

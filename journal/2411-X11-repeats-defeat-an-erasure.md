@@ -1,5 +1,7 @@
 # X11: repeats kept an erased borrower on the disks, and in answers
 
+Component: store. Status: current.
+
 **Found by** an independent model-run test of the operator's tools.
 
 **How it showed.** The owner set `kept_versions` to 0 while an analyst repeated an old job, several at a time. The old version never went, and was kept again when the setting was put back.

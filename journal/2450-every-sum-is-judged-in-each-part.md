@@ -1,5 +1,7 @@
 # Every sum is judged in each part
 
+Component: disclosure. Status: superseded in part by [6401](6401-checks-before-the-pass.md).
+
 Three rounds of guards each closed one route by which two lawful answers differ by one borrower. All of them depended on the script to ask.
 The rule that replaces them is this: **under approvals, a site releases a sum only if it could release the same sum for each part of its rows alone.**
 Any difference of two answers of one term is then made of lawful aggregates. The site keeps no account of past answers.

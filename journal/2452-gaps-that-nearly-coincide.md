@@ -1,5 +1,7 @@
 # Two columns whose gaps nearly coincide give a whole row
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of [the rule for parts](2450-every-sum-is-judged-in-each-part.md).
 
 **How it showed.** The `(missing)` bins of two groupings had 600 and 601 rows.

@@ -1,5 +1,7 @@
 # New rows with a standard amount did not hide an erased borrower's
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of [the rule for parts](2450-every-sum-is-judged-in-each-part.md).
 
 **How it showed.** One row was erased beside 600 new loans that all had the standard limit. Two totals gave its limit.

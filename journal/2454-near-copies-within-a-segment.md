@@ -1,5 +1,7 @@
 # Two amounts that are near copies within one segment give one borrower's
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of [the rule for parts](2450-every-sum-is-judged-in-each-part.md).
 
 **How it showed.** Two amounts differed in half the long loans and in one short loan. The short loans' means gave both of its amounts.

@@ -1,5 +1,7 @@
 # A standard amount still gives its one exception, by two routes
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of [the rule for parts](2450-every-sum-is-judged-in-each-part.md).
 
 **How it showed.** A ridge regression's intercept gave the exception in the reference level. A table of means gave it for a column with four values.

@@ -1,5 +1,7 @@
 # A probe of one lender was refused for another's rows, and the fixed fill moved
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of [the rule for parts](2450-every-sum-is-judged-in-each-part.md).
 
 **How it showed.** With a fold in `where`, the fill of one gap was another lender's median. Two analyses gave that borrower's income.

@@ -1,5 +1,7 @@
 # Ten defaults in a new month stop default models, even of last year
 
+Component: disclosure. Status: superseded by [7000](7000-rolling-books.md).
+
 **Found by** an independent model-run test of [the rule for parts](2450-every-sum-is-judged-in-each-part.md).
 
 **How it showed.** After an append of 1,000 young loans, a logit on earlier years failed, and its error blamed the cohort.

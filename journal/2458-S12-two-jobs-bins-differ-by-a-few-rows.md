@@ -1,5 +1,7 @@
 # S12: two jobs' bins differed by a few rows
 
+Component: disclosure. Status: superseded in part by [6400](6400-certified-groups.md).
+
 **Found by** a model-run review of the library's guards. The route through levels was found by reading, during this fix.
 
 **How it showed.** `means by=debt` on north and south, and on north and west, had edges with under 50 of north's rows between them. Versions and cohorts moved the edges too.

@@ -1,5 +1,7 @@
 # Where the rule for parts asks less than every combination
 
+Component: disclosure. Status: current.
+
 The plain rule would count every sum in every combination of segments, folds and batches. [The site's rule](2450-every-sum-is-judged-in-each-part.md) asks less in three ways. A model-run review of each found two leaks, both in the second.
 
 ## A sum over all rows is not cut by segments

@@ -1,5 +1,7 @@
 # S5: a row on an approved script's threshold showed in the estimated error
 
+Component: disclosure. Status: current.
+
 **Found by** a model-run test of a site that admits only approved scripts. [The first attempt](1152-a-tied-row-in-the-estimated-error.md) rounded the estimate.
 
 **How it showed.** One borrower scored exactly 0.6. A member with huge values read that borrower's salary from `estimated_error`.

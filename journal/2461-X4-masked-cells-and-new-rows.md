@@ -1,5 +1,7 @@
 # X4: a masked cell was not counted among the new rows
 
+Component: joins. Status: current.
+
 **Found by** a model's reading of [the rule for parts](2450-every-sum-is-judged-in-each-part.md).
 
 **How it showed.** A lender's amount times a partner's flag left although the flag had under 50 of the lender's new rows. The same product before the append gives their sum.

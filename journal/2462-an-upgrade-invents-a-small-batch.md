@@ -1,5 +1,7 @@
 # An upgrade invented a small batch, and the site denied every sum
 
+Component: store. Status: current.
+
 **Found by** an independent model-run test of upgrades.
 
 **How it showed.** A whole book had been published with 600 rows dropped and 700 added. After the upgrade, every mean and fit was `SMALL_BATCH`.

@@ -1,5 +1,7 @@
 # X7: the bins of two columns that nearly coincide give a whole row
 
+Component: disclosure. Status: superseded by [7401](7401-one-rule-for-two-columns-bins.md).
+
 **Found by** an independent model-run test of [the fixed tree](2458-S12-two-jobs-bins-differ-by-a-few-rows.md).
 
 **How it showed.** The mean income by days late, less that by arrears, gave the one borrower who owed something and was not late. The gaps of `rent` and a level of `home` did the same.

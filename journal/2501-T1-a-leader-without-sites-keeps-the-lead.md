@@ -1,5 +1,7 @@
 # T1: A leader that has lost its links to the sites keeps the lead
 
+Component: ledger. Status: current.
+
 Found by an independent model-run check of the promises under faults. The leader of three was cut off from the sites, but not from its peers. Every job failed after 126 s and blamed a healthy lender, which both followers heard.
 
 **Cause.** Raft looks only at the links between the coordinators. For the same reason followers sent analysts for ever to a leader that they could not reach.

@@ -1,5 +1,7 @@
 # T2: A link that drops large packets hangs jobs, with every health check green
 
+Component: jobs. Status: current.
+
 Found by an independent model-run check of the promises under faults. Behind a relay that stalled at the first write of over 1,400 bytes, a job ran for 325 s and never said what it waited for.
 
 **Cause.** Only heartbeats counted, and they are small and take the main link. Nothing watched either link from the site to the coordinator. Where the site did notice, its new session's first heartbeat started the 120 s again.

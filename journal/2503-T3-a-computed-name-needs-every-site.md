@@ -1,5 +1,7 @@
 # T3: A script that computes a dataset's name needs every site
 
+Component: jobs. Status: current.
+
 Found by an independent model-run check of the promises under faults. `read("loans_" + $year)` failed after 127 s for a partner that it never read.
 
 **Cause.** `ReadNames` gave up at the first operator, and the job pinned the whole catalog.

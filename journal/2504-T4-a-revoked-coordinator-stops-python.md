@@ -1,5 +1,7 @@
 # T4: One revoked or expired coordinator stopped every Python client
 
+Component: operations. Status: current.
+
 **Found by:** an independent model-run test that revoked a coordinator's certificate.
 
 **How it showed.** With the first of three coordinators revoked, every call raised `Unavailable`, although the other two served.

@@ -1,5 +1,7 @@
 # T5: one unreadable sector, or one bit of a header, stopped a coordinator for good
 
+Component: ledger. Status: current.
+
 Found by an independent model-run test of damaged ledgers.
 
 **The sector.** Reading the log, and copying a database for a salvage, threw an error that the start took for a passing one. `BadSectors` tries each 4 KiB three times, names the file,

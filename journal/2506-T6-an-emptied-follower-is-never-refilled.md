@@ -1,5 +1,7 @@
 # T6: an emptied follower was never refilled by a leader with a damaged database
 
+Component: ledger. Status: current.
+
 Found by an independent model-run test of damaged ledgers. The leader sent no snapshot since it was damaged, and did not give way since that takes two sound peers.
 
 A damaged leader that a follower needs a snapshot from, and that hears a sound peer, now ends its leader term. Once its log is committed it stops calling the others, but goes on voting.

@@ -1,5 +1,7 @@
 # T7: a site stayed down, and its error named no file
 
+Component: store. Status: current.
+
 **Found by** an independent model-run test of a site's disks.
 
 **How it showed.** One flipped bit in `publications.json` ended the start with a parser's message, though the history was sound. And a site whose disk was full of an import's drafts could not mend its log's torn line.

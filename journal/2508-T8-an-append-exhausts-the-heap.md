@@ -1,5 +1,7 @@
 # T8: an append to a very wide table exhausted the site's heap
 
+Component: store. Status: current.
+
 **Found by** an independent model-run test of overload. With 16,000 columns and eight analysts' X'X, the append ended in `OutOfMemoryError`, and the site exited.
 
 **Cause.** A block of 1,024 such rows takes 125 MiB. The append held one for each of two readers, and up to five to encode one, and charged them to nothing. Two other paths did the same while jobs ran:

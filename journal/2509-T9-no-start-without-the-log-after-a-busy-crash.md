@@ -1,5 +1,7 @@
 # T9: a lone coordinator that was killed while busy did not start without its log
 
+Component: ledger. Status: current.
+
 Found by an independent model-run test of damaged ledgers. It asked for `accept-loss`, though its database held all that any client had been told.
 
 The mark moved to the end of the log before entries were applied, so at a crash it was often ahead of the database.

@@ -1,5 +1,7 @@
 # T10: one flipped bit at a partner failed joins with KEY_MISMATCH
 
+Component: joins. Status: current.
+
 **Found by** an independent model-run test of a site's disks.
 
 **How it showed.** A key was damaged in the partner's file of fingerprints. Joins failed, and told the lenders to renumber their keys, until the background check came round.

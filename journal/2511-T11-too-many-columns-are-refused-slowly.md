@@ -1,5 +1,7 @@
 # T11: a file of 200,000 columns was not refused within 75 s
 
+Component: import. Status: current.
+
 **Found by.** An independent model-run test of the running system.
 
 **How it showed.** A keyless file had no refusal after 75 s.

@@ -1,5 +1,7 @@
 # T12: Short loops that update X filled the coordinator's heap
 
+Component: jobs. Status: current.
+
 Found by an independent model-run test of overload.
 
 ## How it showed

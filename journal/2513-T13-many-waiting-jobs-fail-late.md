@@ -1,5 +1,7 @@
 # T13: Of thousands of jobs that wait for a lost site, many fail late
 
+Component: jobs. Status: current.
+
 Found by an independent model-run test of overload. Of 9,000 jobs that needed a killed lender, about 5,000 were still open after 135 s, and the last failed at 157 s.
 
 **Cause.** A queued job needed a thread and two ledger entries to fail, and each start walked the whole queue.

@@ -1,5 +1,7 @@
 # T14: A request that arrived as a coordinator restarted itself got no answer
 
+Component: jobs. Status: current.
+
 Found by an independent model-run test of the operator's tools. While `sites` was edited six times, one to three handshakes had no answer for 30 s, and the coordinator still held their sockets.
 
 Jetty accepts a socket on one thread and hands it to a selector on another. A stop between the two leaves it open, and in a process that lives on nobody closes it. `ClosingConnector` notes each accepted socket, and closes all of them once Jetty has stopped.

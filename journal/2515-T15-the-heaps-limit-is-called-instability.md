@@ -1,5 +1,7 @@
 # T15: the heap's limit was called instability
 
+Component: jobs. Status: current.
+
 **Found by** an independent model-run test of jobs on a small heap.
 
 **How it showed.** On 1 GiB a stable script failed as `NUMERICALLY_UNSTABLE`, with the hint to regularize.

@@ -1,5 +1,7 @@
 # T16: a site's old policy came back from the ledger, and refused a job
 
+Component: jobs. Status: current.
+
 **Found by** an independent model-run check of the promises under faults.
 
 **How it showed.** An owner published a dataset, and then admitted it in the policy. After a restart of the coordinator, and until the site had connected, jobs on it got `POLICY_DENIED`.

@@ -1,5 +1,7 @@
 # T17: a resumed job was denied once a second lender had published its dataset
 
+Component: jobs. Status: current.
+
 **Found by** an independent model-run check of the promises under faults.
 
 **How it showed.** A job ran at a dataset's only holder. Another lender published that dataset, the leader restarted, and the job failed with `FEW_LENDERS`. So did repeats.

@@ -1,5 +1,7 @@
 # T19: A revocation made under a fast clock shut out sites that were not revoked
 
+Component: operations. Status: current.
+
 Found by an independent model-run test of certificates.
 
 The authority's machine is kept offline, and its clock was two hours ahead. Once its list was in place the coordinator turned every site away, and no log said why.

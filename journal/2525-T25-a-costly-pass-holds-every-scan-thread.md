@@ -1,5 +1,7 @@
 # T25: One wide job's thorough check held every scan thread, and outlasted its cancel
 
+Component: scan. Status: current.
+
 Found by an independent model-run test of the core.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # T26: Loops that carry a vector filled the heap of every site that needs approvals
 
+Component: jobs. Status: current.
+
 Found by an independent model-run check of clients' records against the promises.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A restart within the process could wait for ever
 
+Component: ledger. Status: current.
+
 Found by an independent model-run reading of Ratis's issues. Version 3.2.1 has two ways to hang in `close()`, RATIS-2719 and RATIS-2731, and no release has the fixes.
 A coordinator closes Ratis after a revocation, a new list of sites, a full disk or a stall. Neither hang has been seen in a run.
 

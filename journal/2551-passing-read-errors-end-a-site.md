@@ -1,5 +1,7 @@
 # Read errors that pass end a site's process
 
+Component: ledger. Status: current.
+
 Found by the promise checker's scenario `read-errors`, in its first run. Reads of a lender's `state_dir` failed for 15 s. The site exited with "error: Input/output error", which names no file, and 174 jobs failed for want of it.
 
 **Cause.** The store took the error for damage, and the site started anew at once. That start could not read the boundary log, and a start that fails ends the process.

@@ -1,5 +1,7 @@
 # M1: An operator's Cancel ended another analyst's job
 
+Component: jobs. Status: current.
+
 Found by an independent model-run test of the console in Chromium.
 
 ## How it showed

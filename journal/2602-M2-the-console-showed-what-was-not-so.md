@@ -1,5 +1,7 @@
 # M2: The console showed what was not so
 
+Component: operations. Status: current.
+
 Found by an independent model-run test of the console in Chromium.
 
 | How it showed | Cause | Fix |

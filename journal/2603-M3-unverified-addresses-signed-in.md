@@ -1,5 +1,7 @@
 # M3: An ID token with an unverified address was admitted
 
+Component: operations. Status: current.
+
 Found by an independent model-run test of sign-in.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # M4: at a site with approvals, the log said that masked releases were made under "any script"
 
+Component: joins. Status: current.
+
 **Found by** an independent model-run check of the promises.
 
 **How it showed.** Six of the seven releases of a library fit with a partner's column were so marked, and the audit warned that they might hold rows.

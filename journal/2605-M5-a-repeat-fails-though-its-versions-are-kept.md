@@ -1,5 +1,7 @@
 # M5: a repeat failed though every site kept its version
 
+Component: jobs. Status: current.
+
 **Found by** an independent model-run test of a site's disks.
 
 **How it showed.** A job that found a further holder while it pinned could not be repeated after a publication. And a library job's repeat failed once a name among its arguments had become a column as well as a dataset.

@@ -1,5 +1,7 @@
 # M7: Kept versions filled the workers, and deleted blocks stayed there
 
+Component: workers. Status: current.
+
 **Found by:** an independent model-run test of sites with workers. The deleted blocks are also the second half of X10.
 
 **How it showed.** After three appends a worker held 5.96 even shares, where the manual asks for 2.75. An erased borrower's income could be read from a worker's mapping three minutes after its file was deleted.

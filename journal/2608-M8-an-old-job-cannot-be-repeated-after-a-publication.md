@@ -1,5 +1,7 @@
 # M8: A job that ran before 0.2.0 could not be repeated after the next publication
 
+Component: store. Status: current.
+
 It was among the project's own known issues, with a test that was expected to fail.
 
 **How it showed.** The repeat failed with `VERSION_UNAVAILABLE`, though the site kept the version.

@@ -1,5 +1,7 @@
 # M9: After an upgrade, a call of the library that was sent again got 409
 
+Component: jobs. Status: current.
+
 **Found by:** an independent model-run test of the upgrade from 0.2.0.
 
 **How it showed.** `library:ridge_cg` was accepted with a `request_id`, the coordinator was upgraded, and the same body got `REQUEST_ID_REUSED`. Its hint would have run the job twice.

@@ -1,5 +1,7 @@
 # M10: `cluster up` on a cluster that still ran the earlier release left it admitting nothing
 
+Component: operations. Status: current.
+
 Found by an independent model-run test of upgrades.
 
 **How it showed.** The new command said that the sites now admitted only the library. After `cluster down` and `cluster up` they denied the library's jobs too.

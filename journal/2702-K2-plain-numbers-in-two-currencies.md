@@ -1,5 +1,7 @@
 # K2: plain numbers in different currencies are added
 
+Component: import. Status: superseded by [5200](5200-K2-a-site-states-its-currency.md).
+
 **Found by** reading, when currencies were first compared ([1532](1532-a-site-announces-its-currencies.md)). **Still open.**
 
 **How it shows.** One lender's `amount` is in euros and another's in crowns. If either writes plain numbers and names no unit, their sum completes. So it does if both write `kr` or `$`, and mean different ones.

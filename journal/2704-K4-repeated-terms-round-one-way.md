@@ -1,5 +1,7 @@
 # K4: the roundings of repeated terms exceeded the estimate
 
+Component: accuracy. Status: current.
+
 **Found by** the work of [1474](1474-the-size-of-a-wide-sum-that-cancels.md). It passed for right while NumPy in any order of the rows counted.
 
 **How it showed.** On 200,000 rows of centred flags beside a flat weight, `1 + 800 * G[4, 5]` of `G = t(X) %*% X` was 6.7e-9 from both exact arithmetic and NumPy, under an estimate of 7e-10. It showed in a pass and in a table of moments, and with computed columns.

@@ -1,5 +1,7 @@
 # K5: a lone coordinator loses its results with its only disk
 
+Component: ledger. Status: current.
+
 **Found by** a model's review of the manual's caveats.
 
 | Fault | What happens | Shown by |

@@ -1,5 +1,7 @@
 # K8: a restarted site read every block before it served
 
+Component: store. Status: current.
+
 **Found by** a model's projection of the benchmark to the design size: about nine minutes for the dense book, where jobs wait 120 s. So the brief's own restart at iteration 180 would have failed every job.
 
 **Cause.** A start checked each segment whole. It also compared the last segment of each kept version with the next one's, row by row, which is up to a 64th of the table.

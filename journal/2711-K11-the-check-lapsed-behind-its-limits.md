@@ -1,5 +1,7 @@
 # K11: behind its limits the check was weaker, and did not say so
 
+Component: accuracy. Status: current.
+
 **Found by** a model's reading of the manual's limits. [E2](2102-E2-past-its-limits-the-range-check-is-off.md) mended most of them, and let amplified runs stand in where no site checks a recipe.
 
 **How it showed.** That stand-in is not as strong. Twenty-one uses of a difference that cancels in the rows were all refused by the sites' check. With sites that refuse to check, 14 were returned, such as `0 / gap` and `abs(gap) < 1e-17`. A recipe that is too long or [too heavy](2802-a-check-too-heavy-to-send-ended-the-job.md) takes the same path.

@@ -1,5 +1,7 @@
 # K16: headings, keyed subtotals, months and `NA` were imported in silence
 
+Component: import. Status: current.
+
 **Found by** a model-run review of the limitations that the manual and the journal admitted.
 
 | How it showed | Cause | Fix | Test |

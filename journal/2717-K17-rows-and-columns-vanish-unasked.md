@@ -1,5 +1,7 @@
 # K17: a publication dropped rows and columns without its owner's word
 
+Component: store. Status: current.
+
 **Found by** a model-run review of the limitations that [1422](1422-rows-that-a-publication-drops.md) admitted.
 
 **How it showed.** An export that was cut short by 9% was served. So was a keyless month in place of another as long, and a file that had lost a column or its values. The summary did not say how many rows were read or changed.

@@ -1,5 +1,7 @@
 # K18: The AUC of a score that hardly varies was far off
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run test of the validators (entry 1840).
 
 **How it showed.** A score of 202,000 give or take 1 had an AUC of 0.703 for 0.715, between bounds of 0.61 and 0.80.

@@ -1,5 +1,7 @@
 # K19: Some of the client's statistics stood in for others
 
+Component: library. Status: current.
+
 **Found by:** a model-run reading of the manual and the journal, and the test of the same fits under both policies (entry 2250).
 
 | How it showed | Cause | Fix | Test |

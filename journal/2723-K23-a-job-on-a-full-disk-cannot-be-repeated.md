@@ -1,5 +1,7 @@
 # K23: a job that began on a full disk could not be repeated
 
+Component: store. Status: current.
+
 **Found by** the model-run test of full disks in [1860](1860-power-loss.md): 15 of 6,449 repeats got `VERSION_UNAVAILABLE`.
 
 **Cause.** An old version serves only the jobs that the site has noted. A note that could not be written was dropped.

@@ -1,5 +1,7 @@
 # K25: only an audit noticed a segment that an archive had lost
 
+Component: operations. Status: current.
+
 **Found by** a model's review of the manual's caveats. It repeats: a site never read a segment again once it had left the log, so two archives could each lose it in turn.
 
 **Fix.** `ArchiveScrub` reads one archived segment in each round. It copies one that is missing from another archive, and reports a gap or a damaged file through the archive's metric.

@@ -1,5 +1,7 @@
 # K27: a site does not start once both copies of a segment are lost
 
+Component: store. Status: current.
+
 **Found by** a model's review of the manual's caveats. It repeats, and `RecoveryTest.aRebuildThatGivesOtherRowsStopsByNameUntilThePublishedFileIsBack` shows it.
 
 **Why no fix is possible.** The site then has only a 64-bit hash of each of those rows, and no row may be kept outside it. The only other copy is the owner's export, and the site takes the segment from there if its hash matches.

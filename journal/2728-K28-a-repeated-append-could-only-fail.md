@@ -1,5 +1,7 @@
 # K28: a repeated append without keys could only fail
 
+Component: import. Status: superseded by [5101](5101-I40-I7-an-append-needs-a-stored-key.md).
+
 **Found by** a model-run review of the admitted limitations, and an independent model-run test of the sites.
 
 **How it showed.** An owner appended a month's loans, saw that the margins were forgotten, and appended the folder with both. It was refused, and the only flag doubled the loans.

@@ -1,5 +1,7 @@
 # K39: A coordinator that restarts in an outage, with a wrong clock, fails jobs early or late
 
+Component: jobs. Status: current.
+
 Found by the promise checker's scenario `clocks-in-an-outage` ([1910](1910-four-faults-of-a-machine.md)).
 
 It repeats in the simulation. A lender is cut off, and after 60 s the leader restarts with its clock a month ahead. The job has failed before 119 s.

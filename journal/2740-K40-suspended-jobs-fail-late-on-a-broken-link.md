@@ -1,5 +1,7 @@
 # K40: Jobs that wait on a broken link between two sites fail late if all are suspended
 
+Component: jobs. Status: current.
+
 Noted when suspension was built ([1701](1701-suspending-jobs.md)), and seen by an independent model-run test of overload: a suspended masked job was still open at 227 s.
 
 **Cause.** A build ended with its last waiter. Nobody then tried the link, the outage lapsed after 40 s, and its two minutes began again.

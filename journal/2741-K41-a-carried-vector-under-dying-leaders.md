@@ -1,5 +1,7 @@
 # K41: A loop that carries a vector gets nowhere while leaders keep dying
 
+Component: jobs. Status: current.
+
 Listed by a model-run comparison of the manual with the promises ([1846](1846-promises-that-changed.md)).
 
 **Cause.** A site keeps only the newest vector. A new leader replays as far as the last stored reply, which may be earlier, so the site must rebuild. `RoundTrip.replayStages` always begins at the first stage, and its progress is not stored.

@@ -1,5 +1,7 @@
 # K47: some honest files are refused
 
+Component: import. Status: current.
+
 **Found by** a model-run review of the admitted limitations. None of the three gives a wrong answer.
 
 **Honest files taken for subtotals.** The only way out was to add a key. Now the refusal names the line and `rows`, which settles it (`EachRowOnceTest.theNumberOfRowsSettlesWhetherALineIsASubtotal`).

@@ -1,5 +1,7 @@
 # K49: aggregates that a run asked in another order were mispaired
 
+Component: accuracy. Status: current.
+
 **Found by** the work of [1840](1840-weights-and-searches-on-other-data.md), which changed only the library's script.
 
 **How it showed.** Forty calls of `lapply` each iterate until rounding stops them, and then take a mean and compare the rows with it. On all four books that were tried, the ranges refused a threshold that no row was near.

@@ -1,5 +1,7 @@
 # H1: A job that crashes its leader is tried over 20 times
 
+Component: jobs. Status: current.
+
 Found by a model-run reading of the coordinator ([1114](1114-leads-about-the-coordinator.md)). **It is mended only for a full heap.** No such script is known, so it could not be repeated.
 
 The ledger that such a job leaves is the same as that of a job whose leaders were killed from outside ([1701](1701-suspending-jobs.md)). A lower limit would fail good jobs in a rolling restart. `JobLimitsTest` holds the present limits.

@@ -1,5 +1,7 @@
 # K54: a run answered one test in two ways
 
+Component: accuracy. Status: current.
+
 **Found by** the work of [1851](1851-a-loops-result-is-as-wide-as-its-drift.md), as a refusal that came and went.
 
 **How it showed.** After `while (rr > 1e-26)`, writing `rr <= 1e-26` was refused on 10 of 32 books.

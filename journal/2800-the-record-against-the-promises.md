@@ -1,5 +1,7 @@
 # The record of 200 analysts against the promises
 
+Component: testing. Status: record.
+
 An independent model-run check recorded what clients sent and got back from 5d4a73b1, while nodes were killed, paused, cut off, restarted and given old or empty disks. Its checker caught 21 of 21 doctored records.
 
 | Sites | Analysts | Jobs | Faults | Worst error |

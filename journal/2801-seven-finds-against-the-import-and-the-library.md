@@ -1,5 +1,7 @@
 # Seven finds against the fixes of the import and the library
 
+Component: import. Status: current.
+
 **Found by:** an independent model-run test of those fixes, at `b2912be5`. Each find showed twice, at least once on two real sites, and not in its control.
 All seven are mended, and so are the leads below. Each bug's own entry has the fix and its test.
 

@@ -1,5 +1,7 @@
 # A check that was too heavy to send ended the job
 
+Component: jobs. Status: current.
+
 **Found by:** `LongChainTest`, in the whole suite, after E2's fix.
 
 **How it showed.** A loop that carries a value through 150 products with factors of 256 KiB failed with "one round trip would send a site more than 32 MiB".

@@ -1,5 +1,7 @@
 # What the fixes cost the burst
 
+Component: benchmark. Status: record.
+
 `bin/larkspur bench --rows 420000`, at `5d4a73b1` and at `6d5a4bdb`, three times each in turn, on an otherwise idle AMD EPYC with 32 hyperthreads. No run is left out.
 
 | | `5d4a73b1` | `6d5a4bdb` |

@@ -1,5 +1,7 @@
 # A site that hung up was taken for a stranger
 
+Component: operations. Status: current.
+
 **Found by:** a whole run of the tests on an overloaded machine, once.
 
 **How it showed.** `test_strangers_at_a_partners_port_cannot_make_its_log_grow` found "Turned a caller away: null" in a partner's log. The line was from an earlier job on the same cluster.

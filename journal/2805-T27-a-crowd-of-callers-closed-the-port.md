@@ -1,5 +1,7 @@
 # T27: A crowd of callers closed the API's port
 
+Component: operations. Status: current.
+
 **Found by:** a whole run of the tests, in which `SlowCallersTest.silentStrangersKeepNoAnalystOut` failed. The run before it had passed on the same commit. Alone on two cores it failed three times in four.
 
 **How it showed.** An analyst who connected just behind 256 silent strangers had her connection reset. In one run of four, Jetty also closed the listening socket, so that the API was gone until a restart.

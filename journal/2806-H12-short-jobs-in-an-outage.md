@@ -1,5 +1,7 @@
 # H12: Short jobs outlasted another site's outage
 
+Component: jobs. Status: current.
+
 **Found by:** the promise checker's scenario `outages` on overloaded cores ([1402](1402-past-verdicts-and-fault-runs.md)). It had not run since the scheduler was replaced ([1595](1595-sharing-the-scan-by-service.md)).
 
 **Run again, as it stands:** `outages --size stand-in-slowly --seed 4102` on eight cores, while the machine's other cores were busy. It passed, in 17.6 minutes.

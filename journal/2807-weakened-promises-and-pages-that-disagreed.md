@@ -1,5 +1,7 @@
 # Weakened promises, and pages that disagreed
 
+Component: testing. Status: record.
+
 **Found by:** an independent model-run reading of the manual at 5d4a73b1 against the one before it. It listed 19 promises that had been weakened, and 19 places where two pages disagreed.
 
 ## The weakened promises

@@ -1,5 +1,7 @@
 # A third record against the promises
 
+Component: testing. Status: record.
+
 An independent model-run check recorded what clients sent and got back from 201e21bc, with a checker of its own that caught 21 of 21 doctored records.
 
 - Six runs had 2,258 jobs, under faults of nodes, disks and links, a lender's removal and return, and a restore at the end of each. They covered the library, approvals, 128 suspended jobs and an outage of 145 s. The worst answer was 8e-11 off.

@@ -1,5 +1,7 @@
 # T34: A revocation during a publication kept the site down
 
+Component: operations. Status: current.
+
 **Found by:** an independent model-run attempt to break the fixes of revocation.
 
 **How it showed.** Another node's certificate was revoked while a site imported a new dataset. The site was down for 32 s in place of 0.5, and `publish` blamed the coordinators, whose leader was sound.

@@ -1,5 +1,7 @@
 # X7: A flag for a middle band
 
+Component: disclosure. Status: superseded by [7401](7401-one-rule-for-two-columns-bins.md).
+
 **Found by:** an independent model-run attempt to break the rule for groups that nearly coincide. It is open.
 
 **How it showed.** `near_prime` was `600 < score <= 700`, but for one borrower. The mean incomes by that flag, and by `score` with edges at 600, 650 and 700, gave that borrower's income to the cent.

@@ -1,5 +1,7 @@
 # C21: A penalized fit without a Hessian is refused
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run test of the client. It is open, and no fix was tried.
 
 **How it showed.** The default logit on all columns was `NUMERICALLY_UNSTABLE` on two of seven public tables under the library: `mlc_churn` of R's modeldata, and `CreditCard` of AER. Neither a stronger penalty nor a looser tolerance helped, though the hint advises both.

@@ -1,5 +1,7 @@
 # C22: A quantile was taken from the other lenders' rows
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run attempt to break the rule for proportional columns.
 
 **How it showed.** One of two lenders refused a column as a near copy. `describe` gave a lower quartile of 52.34 for 31.76, with no warning.

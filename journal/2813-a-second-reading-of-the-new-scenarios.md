@@ -1,5 +1,7 @@
 # A second reading of the scenarios `restore` and `site-list`
 
+Component: testing. Status: record.
+
 Four rules of the promise checker changed after these scenarios first failed. An independent model-run reading found each as strict as before for the older scenarios. For the new ones it left these gaps open:
 
 - `resumes` excuses every job that ends after a removal was ordered. It should excuse only one that reads that site, and was placed before the removal.

@@ -1,5 +1,7 @@
 # I19: R's row names were refused without naming their setting
 
+Component: import. Status: current.
+
 **Found by** an independent model-run test of the clients.
 
 **How it showed.** A file from `write.table`, whose rows have one cell more than its header, was refused. The message advised renaming columns, `separator` and `header_line`, but not `row_names`, which reads it.

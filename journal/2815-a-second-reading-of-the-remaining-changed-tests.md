@@ -1,5 +1,7 @@
 # A second reading of the remaining changed tests
 
+Component: testing. Status: record.
+
 [3500](3500-a-second-reading-of-loosened-tests.md) left seven files unread that had lost lines since `5d4a73b1`. A model that wrote none of those changes read them at `8ef57f86`. Nothing was planted.
 
 | File | Verdict |

@@ -1,5 +1,7 @@
 # E20: A cosine beside its peak passed for exact
 
+Component: accuracy. Status: current.
+
 **Found by** the differential fuzzer, in 2 of 5,000 scripts (seeds 7,100,450 and 7,104,445), with NumPy 1.24.2 as its reference.
 
 **How it showed.** `cos(1e-8) - cos(0)` was 0, and said to be within 2.2e-16. It is -5e-17, and that NumPy gives -1.1e-16. A finite difference of a cosine in the rows did the same.

@@ -1,5 +1,7 @@
 # E21: `%%` gave no remainder
 
+Component: language. Status: current.
+
 **Found by** an independent model-run test of ordinary scripts against NumPy and exact arithmetic.
 
 **How it showed.** A holdout by `(account * 2654435761) %% 100 < 20` took 5,419 of 6,000 loans, where NumPy takes 1,247, and 405 remainders were negative. `sum(balance %% 0.05)` was 139.56 for 171.31.

@@ -1,5 +1,7 @@
 # C30: `yes` and `no` were scored as unseen levels
 
+Component: library. Status: current.
+
 **Found by** an independent model-run test of the clients, which scored a site's own CSV file in DuckDB.
 
 **How it showed.** DuckDB reads `yes`/`no` and `T`/`F` as flags. The exported query then gave all 4,000 borrowers one score, a mean of 0.080 for 0.305, with no error. Python did the same with DuckDB's frame. Levels such as `09:00`, `2021/01/01` and `0x1A` were lost alike.

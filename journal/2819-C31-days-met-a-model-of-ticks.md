@@ -1,5 +1,7 @@
 # C31: Days met a model that was fitted on ticks
 
+Component: library. Status: current.
+
 **Found by** an independent model-run test of the upgrade from `5d4a73b1`.
 
 **How it showed.** That release stored a duration as nanoseconds, and its client read one so too. After the upgrade the saved model gave every row 0.048, where it had given 0.21 to 0.90. A new fit on the stored version did the same.

@@ -1,5 +1,7 @@
 # M20: Python said that a withheld dataset does not exist
 
+Component: library. Status: current.
+
 **Found by** an independent model-run check of clients' records against the promises.
 
 **How it showed.** One lender was too small, had left the dataset out of its policy, or had a typo there. Every summary and fit then raised `ValueError("there is no dataset 'X'")`, which named no lender and no remedy. With the typo, `publish` printed a parser's error without the file's name.

@@ -1,5 +1,7 @@
 # C32: A lender with no row of a cohort set the size of its bins
 
+Component: library. Status: current.
+
 **Found by** an independent model-run test of monthly monitoring under the library's policy.
 
 **How it showed.** One lender had appended a month of 4,000 loans, and a lender of 1,500 rows had not. The month got one bin and no median, and `psi` was refused with a false cause. Its index is 0.27.

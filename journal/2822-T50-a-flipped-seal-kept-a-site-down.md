@@ -1,5 +1,7 @@
 # T50: A flipped bit in one seal kept a site down
 
+Component: store. Status: current.
+
 **Found by** an independent model-run check of clients' records under damaged files.
 
 **How it showed.** One digit changed in one copy's `head.seal`. Both logs were whole. Every start failed with "both copies lack line 15", and advised `record-loss`, after which every audit fails.

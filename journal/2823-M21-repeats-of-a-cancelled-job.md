@@ -1,5 +1,7 @@
 # M21: Repeats of a cancelled job
 
+Component: jobs. Status: current.
+
 **Found by** an independent model-run check of clients' records against the promises.
 
 **How it showed.** A repeat of a cancelled job was accepted, and ran. After a publication the same `request_id` got 422. And a repeat that was cancelled before it had pinned could itself be repeated, on the old versions.

@@ -1,5 +1,7 @@
 # C33: A mode that hidden rows outnumber
 
+Component: library. Status: current.
+
 **Found by** an independent model-run test of monthly monitoring under the library's policy.
 
 **How it showed.** A month was appended with 80% of its rates at 9.9, and about twenty lower ones at each lender. All three quartiles of the whole book became 9.9, for 4.21, 6.37 and 8.53, and so did the median's fill.

@@ -1,5 +1,7 @@
 # C34: The text `NAT` changed a saved model's scores
 
+Component: library. Status: current.
+
 **Found by** an independent model-run test of the upgrade from `5d4a73b1`.
 
 **How it showed.** That release took `NAT` for a missing cell, at the sites and in the client, so a model's bin of gaps was that group. After the upgrade the saved model gave the group 0.112 for 0.606.

@@ -1,5 +1,7 @@
 # G30: A late consent stayed on the leader
 
+Component: ledger. Status: current.
+
 **Found by** an independent model-run attempt to break the fix of [G21](3600-G21-late-consent-silence-and-the-clock.md).
 
 **How it showed.** The operator created `accept-loss` machine by machine. The first file was enough, and the lead moved to a machine that got its own later. That one stayed. When snapshots were put back by mistake, it counted as consent, and three completed jobs answered 404.

@@ -1,5 +1,7 @@
 # What all the fixes cost the burst
 
+Component: benchmark. Status: record.
+
 `bin/larkspur bench --rows 420000`, at `5d4a73b1` and at `451e5723`, three times each in turn, on an AMD EPYC with 32 hyperthreads. No run is left out.
 The first pair ran while the host was busy: its cores waited 449 and 156 s in all, against under 20 s later, and the first run's yardstick was not valid.
 

@@ -1,5 +1,7 @@
 # A second reading of the last changed tests
 
+Component: testing. Status: record.
+
 A model that wrote none of these changes read them at `451e5723`. Another read those of the promise checker, and found it no less strict.
 
 | Test | Verdict |

@@ -1,5 +1,7 @@
 # The checks at 0c410ce0
 
+Component: testing. Status: record.
+
 These ran all at once on one overloaded machine. [Later ones](2841-the-checks-after-the-last-fixes.md) followed further fixes.
 
 ## The record against the promises

@@ -1,5 +1,7 @@
 # T60: A consent was spent before the start that it was meant for
 
+Component: ledger. Status: current.
+
 **Found by** CI, where `LoneCoordinatorTest.aRowThatIsDamagedInBothDatabases…` failed. It then failed in 1 of 40 runs on overloaded cores.
 
 **How it showed.** A lone coordinator serves although a row is damaged in both databases. The operator creates `accept-loss` and restarts it, as the manual says. The job still answered 503.

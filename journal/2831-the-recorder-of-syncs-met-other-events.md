@@ -1,5 +1,7 @@
 # The recorder of syncs met other events
 
+Component: testing. Status: current.
+
 **Found by** CI, where `LogFolderSyncTest.aRunningLedgerSyncsItsLogsFolderWhenItBeginsASegment` failed. The part of the output that was kept held only its name.
 
 **What failed.** It passed 40 runs of 40 beside one other test, on overloaded cores. Reading the ledger's code gave four wrong guesses. Repeating it beside its own package's concurrent classes showed it within three tries: `Attempt to get unknown field "path"`.

@@ -1,5 +1,7 @@
 # E12: A moved pivot multiplied errors that lean one way
 
+Component: accuracy. Status: current.
+
 **Found by** an independent model-run attempt to break the fix of [E12](3704-E12-cells-whose-roundings-lean.md).
 
 **How it showed.** A book has 170 loans of 432.27 and then 11,830 of 2.81. `inv(X'X)` and `lm` of two close columns completed up to 3.1e-9 off, in 40 of 800 jobs.

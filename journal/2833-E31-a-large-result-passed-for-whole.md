@@ -1,5 +1,7 @@
 # E31: A large result passed for a count
 
+Component: accuracy. Status: current.
+
 **Found by** an independent model-run attempt to break the fix of [E12](3704-E12-cells-whose-roundings-lean.md).
 
 **How it showed.** With amounts in the billions, as in rupiah, a close fit's residual sum of squares completed up to 3e-9 off on 9 of 240 books. The same books divided by 2^24 were right.

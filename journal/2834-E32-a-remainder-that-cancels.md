@@ -1,5 +1,7 @@
 # E32: A remainder that cancels was returned
 
+Component: accuracy. Status: current.
+
 **Found by** an independent model-run test of answers.
 
 **How it showed.** `(G[1, 1] + G[2, 2]) %% G[1, 2]` of two close columns completed up to 9e-4 off on 11 of 150 books, under an estimate of 2e-16. Written as a difference it was refused.

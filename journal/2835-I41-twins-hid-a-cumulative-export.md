@@ -1,5 +1,7 @@
 # I41: Twins hid a cumulative export
 
+Component: import. Status: superseded by [5101](5101-I40-I7-an-append-needs-a-stored-key.md).
+
 **Found by** an independent model-run attempt to break the fix of I40.
 
 **How it showed.** A book of 450,000 loans without keys was appended to itself, with 10,000 new ones, and 910,000 rows were served. At 300,000 loans it was refused.

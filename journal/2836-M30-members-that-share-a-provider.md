@@ -1,5 +1,7 @@
 # M30: Members that share a provider could not sign in
 
+Component: operations. Status: current.
+
 **Found by** an independent model-run check of clients' records against the promises.
 
 **How it showed.** Two members had their own clients at one issuer, as at any hosted provider. `larkspur login` then asked for an issuer that no flag could choose, and Python silently took the last member's client.

@@ -1,5 +1,7 @@
 # M31: Copying the tokens refused valid ones
 
+Component: operations. Status: current.
+
 **Found by** an independent model-run check of clients' records against the promises.
 
 **How it showed.** The operator copied the token file into place, as the manual says. In a few of 100 copies an analyst's call ended with 401.

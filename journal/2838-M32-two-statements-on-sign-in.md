@@ -1,5 +1,7 @@
 # M32: Two statements on sign-in were not kept
 
+Component: operations. Status: current.
+
 **Found by** an independent model-run check of clients' records against the promises.
 
 - **A provider's keys do not outlast a restart.** The manual promised an hour of service while the provider is down. A revocation during such an outage restarts the coordinators within their processes, and signed-in analysts then got 503.

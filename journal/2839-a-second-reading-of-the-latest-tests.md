@@ -1,5 +1,7 @@
 # A second reading of the latest tests
 
+Component: testing. Status: record.
+
 An independent model-run reading compared each changed test with its earlier form, and looked for races.
 
 | Test | Finding | Done |

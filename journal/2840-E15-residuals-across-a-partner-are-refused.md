@@ -1,5 +1,7 @@
 # E15: The residuals of a regression across a partner can be refused
 
+Component: joins. Status: current.
+
 **Found by** an independent model-run test of answers.
 
 **How it showed.** `lm` with `icpt=1` on a lender's credit score and a partner's debt completes. The sum of its squared residuals was refused on 16 of 16 books, even with a tolerance of 0.01. With `icpt=2`, or with the column of ones written out, it completes.

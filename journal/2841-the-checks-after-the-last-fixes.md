@@ -1,5 +1,7 @@
 # The checks after the last fixes
 
+Component: testing. Status: record.
+
 ## The record against the promises
 
 An independent model-run checker judged `1d7ac4f7`: of 163 promises 75 held, 66 held in part, 4 were broken and 18 were not checked. Its finds are M22 and M30 to M32. No record showed a loss or a wrong answer.

@@ -1,5 +1,7 @@
 # X7: the bins of two columns differed by one borrower
 
+Component: disclosure. Status: superseded by [7401](7401-one-rule-for-two-columns-bins.md).
+
 **Found by** an independent model-run test of the fixed tree: see [2463](2463-X7-the-bins-of-two-columns-nearly-coincide.md) and, for flags, [2454](2454-near-copies-within-a-segment.md).
 
 **How it showed.** The mean income by days late, less that by arrears, gave one borrower's income to the cent.

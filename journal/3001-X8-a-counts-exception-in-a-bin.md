@@ -1,5 +1,7 @@
 # X8: a count gave its one exception in a bin
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of the rule for parts: see [2455](2455-a-standard-amount-by-two-more-routes.md).
 
 **How it showed.** All of a bin had one card but for a borrower with seven, and the bin's mean said so.

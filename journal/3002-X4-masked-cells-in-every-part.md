@@ -1,5 +1,7 @@
 # X4: a masked cell was counted only in all, and in the last batch
 
+Component: joins. Status: current.
+
 **Found by** a model's reading of the rule for parts: see [2461](2461-X4-masked-cells-and-new-rows.md).
 
 **How it showed.** A product left although a partner's flag had one row in the lender's last two batches, or 49 in one segment of the cohort.

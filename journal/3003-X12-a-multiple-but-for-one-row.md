@@ -1,5 +1,7 @@
 # X12: a column that follows from others in all rows but one
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of the rule for parts, as a lead.
 
 **How it showed.** A fee was 1.75% of the income in all rows but one. Both sums left, and gave that row's discount.

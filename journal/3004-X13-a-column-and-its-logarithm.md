@@ -1,5 +1,7 @@
 # X13: the histograms of a column and its logarithm count the rows between their edges
 
+Component: library. Status: current.
+
 **Found by** an independent model-run test of the fixed tree, as a lead.
 
 **How it shows.** An edge of `log(debt)` lies a few rows from one of `debt`. The two counts tell how many borrowers have a debt in that narrow range, and nothing else of them.

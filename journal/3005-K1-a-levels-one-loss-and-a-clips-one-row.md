@@ -1,5 +1,7 @@
 # K1, K33: a level's one loss, a clip's one row, and what exact answers still tell
 
+Component: disclosure. Status: current.
+
 **Found by** a model's reading of the library. The routes with figures were then tried on two real sites of 3,000 rows that admit only the library.
 
 | Route | Result |

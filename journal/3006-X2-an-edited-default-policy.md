@@ -1,5 +1,7 @@
 # X2: an old default policy kept any script if another line had been edited
 
+Component: operations. Status: current.
+
 **Found by** an independent model-run test of [the new default](2402-X2-own-files-met-any-script.md), as a lead.
 
 **How it showed.** An older folder whose owner had raised the threshold still admitted any script after the upgrade.

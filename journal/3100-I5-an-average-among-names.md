@@ -1,5 +1,7 @@
 # I5: a line `Average` among names became a loan
 
+Component: import. Status: current.
+
 **Found by** an independent model-run test of the import's fixes. The second fix of [2305](2305-I5-summary-lines-become-loans.md) brought it in.
 
 **How it showed.** Among borrowers' names and terms in months, `Average,32` was a loan unless it was the last line.

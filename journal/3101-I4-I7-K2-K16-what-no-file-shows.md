@@ -1,5 +1,7 @@
 # I4, I7, K2 and K16: four misreads that no file shows
 
+Component: import. Status: superseded in part by [5100](5100-L16-I4-the-owner-states-the-rows.md).
+
 **Found by** independent model-run tests of the import, and a review of its admitted limits. **Still open** where the owner says nothing.
 
 Each wrong file is also a right file of another owner, so a rule that refuses the one refuses the other. One setting settles each.

@@ -1,5 +1,7 @@
 # K35: a revocation came late, missed renewals, or was undone
 
+Component: operations. Status: current.
+
 **Found by** a model-run review of the limits that the manual admitted ([1702](1702-sign-in-operators-and-revocation.md)).
 
 | How it showed | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # K35: tokens lasted for ever, requests outlived them, and a provider could take their names
 
+Component: operations. Status: current.
+
 **Found by** a model-run review of the limits that the manual admitted. [2603](2603-M3-unverified-addresses-signed-in.md) had mended a part.
 
 | How it showed | Fix | Test |

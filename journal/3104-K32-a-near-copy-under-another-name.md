@@ -1,5 +1,7 @@
 # K32: a near copy of a dataset under another name gave a borrower away
 
+Component: disclosure. Status: current.
+
 **Found by** a model-run review of the manual's limits, and then tried on two sites that admit only the library.
 
 **How it showed.** A lender published `clean`, which was `loans` without one of its 3,000 rows. Two calls of `means` gave that income, 14,997.44, to the cent. So did a copy with fewer columns, one with new keys, and one with that income set to 0.

@@ -1,5 +1,7 @@
 # K37: a cancelled job ran on an old version, and an erasure leaves a key
 
+Component: disclosure. Status: current.
+
 **Found by** the model-run trials in [1836](1836-ways-to-lose-rows-among-segments.md) and [1841](1841-how-much-subtraction-gives.md).
 
 **A cancelled job.** It had pinned a version, so after a publication its repeat completed on the old rows. An analyst could so keep many questions open at no cost.

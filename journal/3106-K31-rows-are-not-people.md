@@ -1,5 +1,7 @@
 # K31: the rules count rows, and not people
 
+Component: disclosure. Status: superseded in part by [5701](5701-the-gate-counts-people.md).
+
 **Found by** a model-run review of the manual's limits. **Not mended.**
 
 **The trial.** One of two lenders published 60 statements of Ann Lee among 3,000, with her name in a column. The draft printed her name as a level, and under the library `means` by that column gave her mean income.

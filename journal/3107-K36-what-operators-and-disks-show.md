@@ -1,5 +1,7 @@
 # K36: what operators, backups and health pages show
 
+Component: operations. Status: current.
+
 **Found by** a model-run review of the manual's limits. **Nothing was changed.** Only the first was tried: on a cluster, an operator's view of a job had its state, attempt, three times, priority and memory.
 
 | What shows | Why it stays |

@@ -1,5 +1,7 @@
 # K29, K30 and K34: a coordinator or a member that lies
 
+Component: disclosure. Status: current.
+
 **Found by** a model-run review of the manual's limits. **Not mended,** and not tried again: K29 and most of K34 need a changed program. `privacy/test_members.py` and `test_partners.py` have the earlier trials.
 
 **K29, the coordinator.** A logistic fit sends each site coefficients, and gets an exact gradient. Steep coefficients make a filter, and two filters can differ by one row.

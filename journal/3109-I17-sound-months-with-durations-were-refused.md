@@ -1,5 +1,7 @@
 # I17: sound months with a column of durations were refused
 
+Component: import. Status: current.
+
 **Found by** an independent model-run test of the import, which appended months to a file from pandas. The fix of [2307](2307-I7-durations-are-raw-ticks.md) brought in the first two.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # I18: Spark's intervals were served in microseconds
 
+Component: import. Status: current.
+
 **Found by** an independent model-run test of the import, with files from Spark 4.1.2.
 
 **How it showed.** One lender's `closed - opened` beside another's days gave a mean tenure of 1.3e13 for 300.5.

@@ -1,5 +1,7 @@
 # K4: a score of few values repeats its terms too
 
+Component: accuracy. Status: current.
+
 **Found by** an independent model-run test of [the first fix](2704-K4-repeated-terms-round-one-way.md).
 
 **How it showed.** With one `%*%` in the recipe, a magnified product of centred flags was returned 5.9e-9 from exact arithmetic, under an estimate of 4e-10.

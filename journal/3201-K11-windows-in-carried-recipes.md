@@ -1,5 +1,7 @@
 # K11: windows in carried recipes, and a margin that more runs removed
 
+Component: accuracy. Status: current.
+
 **Found by** the work of [2711](2711-K11-the-check-lapsed-behind-its-limits.md), which left both cases failing.
 
 | How it showed | Cause | Fix | Test in `BehindLimitsTest` |

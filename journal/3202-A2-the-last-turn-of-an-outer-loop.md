@@ -1,5 +1,7 @@
 # A2: nothing corrects an outer loop's last turn
 
+Component: accuracy. Status: current.
+
 **Found by** the work of [2152](2152-A2-a-cap-in-a-later-loop.md), which left its test failing.
 
 **How it showed.** An outer loop fed a solver's result back, and capped it in the rows. The cap was returned, though another engine may be under it.

@@ -1,5 +1,7 @@
 # R7: a later loop hid the chaos of an earlier one
 
+Component: accuracy. Status: current.
+
 **Found by** the work of [2154](2154-R7-ties-under-the-narrowed-rule.md), which left its test failing.
 
 **How it showed.** A chaotic value was driven to 1 or -1 by a second loop. One end is 500 times as likely, so all the runs agreed.

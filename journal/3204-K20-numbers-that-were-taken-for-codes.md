@@ -1,5 +1,7 @@
 # K20: numbers that were taken for codes
 
+Component: library. Status: current.
+
 **Found by** a model's reading of [1460](1460-a-code-is-not-a-number.md), [1476](1476-a-text-column-that-was-filled.md) and their successors.
 
 | How it showed | Cause | Fix |

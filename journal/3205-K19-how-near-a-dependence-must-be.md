@@ -1,5 +1,7 @@
 # K19: how near a dependence must be to count as exact
 
+Component: library. Status: superseded by [5500](5500-K19-only-whole-number-relations-are-exact.md).
+
 **Found by** the work of [2719](2719-K19-the-clients-statistics-stood-in-for-others.md), which left its test failing.
 
 **How it showed.** Three shares were saved with ten decimals. On 8,000 rows a penalized logit was 7e-10 from Newton's method on the pooled rows, under an estimate of 2e-14. The error grows with the rows and with `C`.

@@ -1,5 +1,7 @@
 # E9: a probit's tail was taken for a filter
 
+Component: library. Status: current.
+
 **Found by** [the same fits under both policies](2250-the-same-fits-under-both-policies.md).
 
 **How it showed.** A probit on flags or weights of evidence was refused as `NARROW_FILTER`.

@@ -1,5 +1,7 @@
 # C18, C19: the client misread durations, decimals and bytes
 
+Component: library. Status: current.
+
 **Found by** an independent model-run test of the client, which scored the very Parquet files that a site served.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # R10, K22, K49: what stays open, and why
 
+Component: accuracy. Status: current.
+
 **R10.** The marked test's consortium multiplies in doubles, where real sites multiply whole numbers exactly. On a real cluster, twelve products that cancel only as doubles, on 400 to 40,000 rows, were all refused. Four that cancel exactly gave zero. A wrong zero there needs terms below the fixed-point grid, or a lucky dither, and none was shown.
 
 Doubting every zero was tried again. It passes the marked test, but refuses the balances of the borrowers whom a partner has flagged, if there are none. That is an ordinary question, so the change was dropped, and `largeAmountsAndAPartnersFlagThatShareNoRowGiveZero` guards it.

@@ -1,5 +1,7 @@
 # C20: an edge whose logarithm is zero was left to rounding
 
+Component: library. Status: current.
+
 **Found by** an independent model-run test of the client.
 
 **How it showed.** A weighted scorecard on `log(1 + c)`, where `c` is often 0, was refused as `NUMERICALLY_UNSTABLE`.

@@ -1,5 +1,7 @@
 # T12: A full heap failed whichever job met it
 
+Component: jobs. Status: current.
+
 Left over from [2512](2512-T12-loops-that-update-x-filled-the-heap.md), which an independent model-run test of overload had found.
 
 **Cause.** `OutOfMemoryError` strikes the thread that allocates next, and that job was failed. Reading showed three more ways to harm the others.

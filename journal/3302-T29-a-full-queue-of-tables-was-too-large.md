@@ -1,5 +1,7 @@
 # T29: A table was too large because 4,096 others waited
 
+Component: jobs. Status: current.
+
 It was a lead from the independent model-run checks in [2800](2800-the-record-against-the-promises.md).
 
 **Cause.** `MomentService` used one test for a table's size and for the length of the queue. The link's thread also took the queue's lock for it, which is where one dump showed heartbeats held up.

@@ -1,5 +1,7 @@
 # K38, K44, K48 and H26: leads that were checked, and changed no code
 
+Component: testing. Status: record.
+
 These came from model-run readings of the journal and the manual. They were checked by reading the code again. None was run on a cluster.
 
 | Lead | What was found |

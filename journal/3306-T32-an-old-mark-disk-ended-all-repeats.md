@@ -1,5 +1,7 @@
 # T32: After an old or empty mark disk, no job on a kept version could be repeated
 
+Component: store. Status: current.
+
 Found by an independent model-run check of clients' records against the promises. The repeat got `VERSION_UNAVAILABLE`, though the site kept the version.
 
 **Cause.** The notes of served jobs are only in `mark_dir`.

@@ -1,5 +1,7 @@
 # G4: an old ledger passed while the sites that knew better were down
 
+Component: ledger. Status: current.
+
 **Found by** a model's review of [the first fix](2004-G4-a-restored-machine-outvotes-results.md). North is down, the coordinator is snapshotted, and jobs complete at south. South goes down, the snapshot is put back, and north connects. After 6 s the later jobs were 404. When south came back, the leader's first beat overwrote what it remembered.
 
 **Cause.** Silence for 6 s was taken for "I have seen nothing later".

@@ -1,5 +1,7 @@
 # G19: after `accept-loss`, a job completed without a lender
 
+Component: ledger. Status: current.
+
 **Found by** an independent model-run test of the operator's tools. Three coordinators were put back and given `accept-loss` while no site ran. A job then counted 300 rows for 900, since the lender that had published since the snapshot was down.
 
 **Cause.** `SiteWitnesses` looked at the consent only if it would otherwise have refused. One of three goes on after 6 s anyway, so the file was deleted, no loss was recorded, and the old announcements were believed.

@@ -1,5 +1,7 @@
 # G20: restoring a backup of 0.2.0 stopped sound sites
 
+Component: ledger. Status: current.
+
 **Found by** an independent model-run test of the operator's tools. A lender appended three times after a backup, and then upgraded. After the restore it served nothing, and its log advised going back by 300 rows.
 
 **Cause.** The backup's announcement has no number. A site knows only the unnumbered versions that it still kept at its upgrade, and takes any other for one that it has lost.

@@ -1,5 +1,7 @@
 # G21: an empty or abandoned ledger displaced the real one
 
+Component: ledger. Status: current.
+
 **Found by** an independent model-run test of the operator's tools, in two ways. Each left the completed jobs only in `damaged-1`.
 
 - Three coordinators started without their disks, and refused to serve. The disks were mounted one at a time, and each real ledger gave way to the empty one.

@@ -1,5 +1,7 @@
 # The promise checker restores a backup and changes the list of sites
 
+Component: testing. Status: current.
+
 Its rules knew no lawful loss, and no job that may do without a lender.
 
 **A restore** cuts the record at the moment when the backup began. An order that had not ended by then is replaced by one that holds only the earlier replies, and its client carries on from there. So every rule applies unchanged, and none has an excuse for restores. The answers that were given up are still checked against NumPy.

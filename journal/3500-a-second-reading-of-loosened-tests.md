@@ -1,5 +1,7 @@
 # A second reading of loosened and replaced tests
 
+Component: testing. Status: record.
+
 A model that wrote none of these changes read them at `de0aa791`. The verdicts are from reading, unless they give a measurement or a planted bug.
 
 ## Old bugs whose first cases no longer run

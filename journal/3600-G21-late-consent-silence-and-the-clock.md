@@ -1,5 +1,7 @@
 # G21: late consent, silent sites and the clock
 
+Component: ledger. Status: current.
+
 **Found by** [an independent model-run reading](2813-a-second-reading-of-the-new-scenarios.md) of [the first fix](3403-G21-the-wrong-ledger-had-the-later-term.md). In each case the jobs ended in `damaged-N`.
 
 | How it showed | Cause | Fix |

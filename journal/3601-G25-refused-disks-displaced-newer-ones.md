@@ -1,5 +1,7 @@
 # G25: old disks that the sites had refused displaced the newer ones
 
+Component: ledger. Status: current.
+
 **Found by** a model-written test, while looking for the mistake of [G21](3600-G21-late-consent-silence-and-the-clock.md) elsewhere. Three coordinators ran on old disks, and the sites refused them.
 The newer disks were put back one at a time. Each gave way to the old ledger, which went on refusing, and the jobs were only in `damaged-1`.
 

@@ -1,5 +1,7 @@
 # G24: a site that published between the coordinators' upgrade and its own served nothing
 
+Component: ledger. Status: current.
+
 **Found by** an independent model-run test of the upgrade. A site of 0.2.0 appended three times after the coordinators were upgraded, or once with `kept_versions` at 0. After its own upgrade its log advised going back by 300 confirmed rows.
 [G20](3402-G20-an-old-backup-stopped-sound-sites.md) had foreseen it.
 

@@ -1,5 +1,7 @@
 # G4: why no rule at the coordinator closes it
 
+Component: ledger. Status: superseded by [5300](5300-each-site-lists-a-datasets-holders.md).
+
 A second look at [what stays of G4](3400-G4-a-witness-that-is-down.md), by reasoning alone. Nothing was built. Take two runs, in which north goes down at the moment of a snapshot.
 
 | | Then | The coordinator starts, north connects, south is down |

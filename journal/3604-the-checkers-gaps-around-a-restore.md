@@ -1,5 +1,7 @@
 # The checker's gaps around a restore and a removal
 
+Component: testing. Status: current.
+
 [A second reading](2813-a-second-reading-of-the-new-scenarios.md) left three gaps. Each now has a made-up record in `test_checker.py`.
 
 - `resumes` excuses a removal only for a job that reads that site, and was placed before the removal.

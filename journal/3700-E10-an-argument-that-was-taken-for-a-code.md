@@ -1,5 +1,7 @@
 # E10: an argument that was taken for a level's code
 
+Component: library. Status: current.
+
 **Found by** a lead from an independent model-run test of the language, which [3204](3204-K20-numbers-that-were-taken-for-codes.md) had left open for variables.
 
 | How it showed | Cause | Fix |

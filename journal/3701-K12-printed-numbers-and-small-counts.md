@@ -1,5 +1,7 @@
 # K12: printed numbers and small counts
 
+Component: accuracy. Status: superseded by [5503](5503-K12-printing-only-checked-digits.md).
+
 **Found by** a model's reading of the accuracy check ([2712](2712-K12-printed-text-and-small-cells.md)). It is mended in part.
 
 **How it showed.** Nothing that a script printed was compared with anything. So `print(sum(score > 0.7))` gave whatever rounding made of the rows on the threshold,

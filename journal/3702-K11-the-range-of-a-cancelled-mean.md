@@ -1,5 +1,7 @@
 # K11: the range of a cancelled mean
 
+Component: accuracy. Status: current.
+
 **Found by** following up [3201](3201-K11-windows-in-carried-recipes.md), which blamed a long job's further runs for a missed test of `mean(k * (x - mean(x))) == 3e-16`. It is still open, and that cause was wrong.
 
 **What failed.** The margin was kept wherever a limit had forced more runs. The test still failed, because no limit had: the short and the long job both compare four runs. Their ranges ended at 3.6e-16 and 2.4e-16,

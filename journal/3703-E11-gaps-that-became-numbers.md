@@ -1,5 +1,7 @@
 # E11: gaps and empty cohorts that became plausible numbers
 
+Component: accuracy. Status: current.
+
 **Found by** an independent model-run test of the language on books with missing cells.
 
 | How it showed | Cause | Fix |

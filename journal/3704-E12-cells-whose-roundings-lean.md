@@ -1,5 +1,7 @@
 # E12: cells of X'X whose roundings lean one way
 
+Component: accuracy. Status: current.
+
 **Found by** an independent model-run test of answers on books with repeated amounts, sorted by size.
 
 **How it showed.** Jobs completed 2e-9 to 9e-9 off: a weighted mean of a nearly constant column (at least 9 of 150 books), the residual sum of squares of a close fit (19 of 240),

@@ -1,5 +1,7 @@
 # E13, E14: two needless refusals, and a slow fill
 
+Component: joins. Status: current.
+
 **Found by** an independent model-run test of ordinary scripts. All are open. None gives a wrong answer, and no fix was tried, for lack of time.
 
 | How it shows | Likely cause | Test in `NeedlessRefusalsTest`, expected to fail |

@@ -1,5 +1,7 @@
 # C24: `psi` stated a shift that was not there
 
+Component: library. Status: current.
+
 **Found by** a model's trial of the other users of the code behind [C22](2812-C22-a-quantile-without-one-lender.md), on two real sites that admit only the library.
 
 **How it showed.** Two cohorts of one book were refused with "the index is 0.89 or more", where it is 0.004. A column that one lender lacks in all but ten rows gave "1.6 or more" for two like cohorts.

@@ -1,5 +1,7 @@
 # C25: Means by a number without edges were the whole cohort's
 
+Component: library. Status: current.
+
 **Found by** an independent model-run attempt to break the rule for groups that nearly coincide ([2812](2812-C22-a-quantile-without-one-lender.md)).
 
 **How it showed.** A net income came after the gross one. `means` by it gave one bin and no word, and `woe` an information value of 0 with a warning. If the column had gaps there were two bins, and no warning at all.

@@ -1,5 +1,7 @@
 # X14: A ratio's gaps were its numerator's and one borrower
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of the client.
 
 **How it showed.** `debt` was 30% missing, and one borrower had no income. The gaps of `debt / income` and of `debt` then differ by that borrower. Two tables of weights of evidence gave the default, and two fits with `missing_indicator` an amount to the cent.

@@ -1,5 +1,7 @@
 # X7: A band is a cut among the rows on one side of an edge
 
+Component: disclosure. Status: superseded by [7401](7401-one-rule-for-two-columns-bins.md).
+
 **Found by** the attempt in [2810](2810-X7-a-flag-for-a-middle-band.md).
 
 **Fix.** An edge ends a band that nearly repeats a flag if, with the rows beyond the edge put lowest, the flag is near a cut. So `Overlap` needed no new measure, only the number in that order: `Grouping.Bands`.

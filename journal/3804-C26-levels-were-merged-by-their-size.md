@@ -1,5 +1,7 @@
 # C26: Levels were merged by their size, and not by their risk
 
+Component: library. Status: current.
+
 **Found by** an independent model-run test of the client.
 
 **How it showed.** Lenders of 30,000 and 29,000 rows had six grades, of which the best had under 50 defaults. It was pooled with the worst: both got a default rate of 24%, for 1% and 45%. Nothing warned.

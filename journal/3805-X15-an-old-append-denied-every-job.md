@@ -1,5 +1,7 @@
 # X15: An append that 0.2.0 had served made the upgraded site deny every job
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of the upgrade.
 
 **How it showed.** A lender had appended 80 rows to a table of 40 columns. After the upgrade every job on it was denied as `SMALL_BATCH`, until the next append.

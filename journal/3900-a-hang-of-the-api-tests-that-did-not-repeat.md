@@ -1,5 +1,7 @@
 # A hang of the API's tests that did not repeat
 
+Component: testing. Status: current.
+
 Left over from [2813](2813-a-second-reading-of-the-new-scenarios.md). **The cause is still unknown.**
 
 **Stress.** About 70 more cold JVMs ran the burst, `ApiTest`, `StoppingTest` or four of the classes together, on one to three busy cores and with one, two or three carriers. None hung. Nor did 320 downloads whose token was revoked under them, which a test reads with no time limit.

@@ -1,5 +1,7 @@
 # T35: The blame for a full heap was not saved
 
+Component: jobs. Status: current.
+
 Found by trying [3300](3300-T12-a-full-heap-failed-the-job-that-met-it.md) on real processes, with `-Xmx256m` and ordinary scripts. Each culprit made a 1,400 by 1,400 matrix from an aggregate, and took `cbind`, `solve` or `median` of it. The other jobs were loops of 100 to 300 turns.
 
 | Coordinators | Culprits | Others | Culprits failed by name after | Processes that ended |

@@ -1,5 +1,7 @@
 # M11: `doctor` passed checks that it had not made
 
+Component: operations. Status: current.
+
 Found by independent model-run tests of the operator's tools. Reading every other check found the last three rows.
 
 | It said | Since | Now |

@@ -1,5 +1,7 @@
 # T36: A job that waited under a new leader lost its version
 
+Component: jobs. Status: current.
+
 A lead from the reading in [2808](2808-a-third-record-against-the-promises.md). It repeats in the simulation, and was not tried on real processes.
 
 **Cause.** A new leader named an inherited attempt to the sites for only 30 s, unless it was opened again. A job opens it only once it has a place, and memory for its compiled script. A suspect of a full heap waits for the other suspects first.

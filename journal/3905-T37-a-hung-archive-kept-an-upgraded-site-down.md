@@ -1,5 +1,7 @@
 # T37: A hung archive kept an upgraded site down
 
+Component: store. Status: current.
+
 Found by an independent model-run test of upgrades. A site whose log archive did not answer stayed `starting` at its first start with 0.3.0.
 
 **Cause.** The fix of [M8](2608-M8-an-old-job-cannot-be-repeated-after-a-publication.md) read the archives on the starting thread.

@@ -1,5 +1,7 @@
 # T38: A flipped digit in the served ranges refused every masked product
 
+Component: store. Status: current.
+
 Found by an independent model-run check of the promises. One bit turned the end 400 into 401 in one copy. Every later product failed with `TOO_FEW_ROWS`, and nothing named the file.
 
 **Cause.** The files had no checksum, so after [G23](3406-G23-a-damaged-record-of-ranges-was-not-named.md) a false end counted against the true one beside it.

@@ -1,5 +1,7 @@
 # C40: A missing flag was true in a formula, and a missing outcome was good
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run test of the clients, which gave the same words to the Python client and to the command.
 
 **How it showed.** With 30% gaps in a flag, `library:count where=secured` gave 3,483 rows for 1,599, and `ridge_cg` gave 3.152 for 0.975.

@@ -1,5 +1,7 @@
 # I40: A cumulative append without keys counted rows twice
 
+Component: import. Status: superseded by [5101](5101-I40-I7-an-append-needs-a-stored-key.md).
+
 **Found by:** an independent model-run reading of the code for appends. A test of the store then showed it.
 
 **How it showed.** A dataset without keys had 1,000 rows. An export of those and 200 more was appended, and it had 2,200. Last month's file with a few rows changed was added again too.

@@ -1,5 +1,7 @@
 # G40: Two restores gave one attempt number after the clock had wrapped
 
+Component: ledger. Status: current.
+
 **Found by:** an independent model-run reading of [G17's fix](2017-G17-a-restored-job-reuses-its-stamps.md). It was shown on the arithmetic alone, and not on a cluster.
 
 **The suspicion** was that a restore after the wrap gets lower numbers than an earlier restore did. It does, and that is harmless: only the ledger orders attempts, and its own always rise.

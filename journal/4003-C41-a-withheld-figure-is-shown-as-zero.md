@@ -1,5 +1,7 @@
 # C41: A withheld figure is shown as 0
 
+Component: library. Status: current.
+
 **Found by:** an independent model-run test of the clients.
 
 **How it showed.** `larkspur run library:describe` printed `max 0.00000`, and the console a count and a mean of 0 for a column with a few gaps.

@@ -1,5 +1,7 @@
 # E30: Errors of whole last places cancelled in a solver
 
+Component: accuracy. Status: current.
+
 **Found by** an independent model-run test of the core, on 400 pairs of nearly equal columns.
 
 **How it showed.** `inv`, `det` and `solve` of X'X completed up to 2.5e-6 off, under an estimate of 1e-14, in about 1 job of 40. The others were rightly refused.

@@ -1,5 +1,7 @@
 # C42: A mode at a higher threshold, and in a tail
 
+Component: library. Status: current.
+
 **Found by** an independent model-run test of the clients.
 
 **How it showed.** With a threshold of 200, after a month that was mostly at 9.9, all three quartiles were 9.9, for 4.16, 6.36 and 8.53. So was the median's fill.

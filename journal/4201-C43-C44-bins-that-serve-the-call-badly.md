@@ -1,5 +1,7 @@
 # C43, C44: Bins that serve the call badly
 
+Component: library. Status: current.
+
 **Found by** an independent model-run test of the clients. Both stay open, and no code was tried: each changes the bins of many calls, and too little time was left to test that.
 
 **C43.** `means` of a default flag and an income with 4% gaps, by grade, gave the bin `A | B | E | F`. `binsForMean` merges the levels once for each flag, by that flag's rate, which for random gaps is noise. `commonBins` then joins all that overlap.

@@ -1,5 +1,7 @@
 # C45: Hints that the policy denies
 
+Component: library. Status: current.
+
 **Found by** an independent model-run test of the clients.
 
 **How it showed.** A hint suggested `coded == 2` or `notna(outcome)`, and a site that admits only the library denied it. The denial of `site(...)` said to declare a segment, which no policy can do for a site.

@@ -1,5 +1,7 @@
 # M22: A dataset that came or went during a call was called unknown
 
+Component: library. Status: current.
+
 **Found by** an independent model-run check of clients' records against the promises ([2829](2829-the-last-checks.md), D125 and D136). A second one explained both, and found the third row.
 
 | Trigger | The Python client said | Cause |

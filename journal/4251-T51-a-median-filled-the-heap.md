@@ -1,5 +1,7 @@
 # T51: The range of a median filled the heap
 
+Component: jobs. Status: current.
+
 **Found by** the runs of [T35](3901-T35-the-blame-for-a-full-heap-was-not-saved.md), in which one such job ended four leaders before it failed.
 
 **Cause.** To name its result, the range rule of `median` and `quantile` built a hash map of the whole column. That is about 80 bytes a row, none of them charged, in objects so small that the collector worked long before it gave up.

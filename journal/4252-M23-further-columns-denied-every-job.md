@@ -1,5 +1,7 @@
 # M23: Further columns after an append denied every job
 
+Component: disclosure. Status: current.
+
 **Found by** an independent model-run test of an operator's work.
 
 **How it showed.** Under approvals, a lender appended 80 rows to a table of 20 columns. It then published 20 more columns for the same borrowers, and `publish` exited 0.

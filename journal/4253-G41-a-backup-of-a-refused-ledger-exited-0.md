@@ -1,5 +1,7 @@
 # G41: `backup` exited 0 on a ledger that the sites had refused
 
+Component: ledger. Status: current.
+
 **Found by** an independent model-run test of an operator's work.
 
 **How it showed.** Three coordinators started without their disks, and rightly served nothing. `backup` said "Backed up 0 jobs" and exited 0.

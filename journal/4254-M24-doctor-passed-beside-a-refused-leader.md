@@ -1,5 +1,7 @@
 # M24: `doctor` passed at the followers of a leader that served nothing
 
+Component: operations. Status: current.
+
 **Found by** an independent model-run test of an operator's work. Three coordinators on old disks answered 503 to everything. Only the elected one said `catching_up`, and `doctor` exited 0 at the other two.
 
 **Cause.** Only the leader compares its ledger with the sites. `doctor` passed any follower.

@@ -1,5 +1,7 @@
 # A second reading of K11, R7 and R10
 
+Component: accuracy. Status: record.
+
 **The problem.** Three marked tests stood under "lost or wrong". A review held that each asks for the wrong thing: a refusal, where the
 result that is returned is right. A reader who had written neither the tests nor the review was to confirm that, or else call each a bug.
 

@@ -1,5 +1,7 @@
 # Carry the product with a carried residual
 
+Component: accuracy. Status: current.
+
 **The problem.** A fifth of the burst's conjugate gradients update `residual = residual - alpha * q`, and take `t(X) %*% residual` anew in each iteration.
 On the tape their perturbed runs stalled short of 13 digits, so the check started the script again as written, with two passes an iteration
 ([1871](1871-what-is-left-on-the-tape.md)). At full size 300 passes are five hours of the disk alone.

@@ -1,5 +1,7 @@
 # A compensated mean is good to a few last places
 
+Component: accuracy. Status: current.
+
 **The problem.** A descent without an intercept, on columns whose means are 80 deviations, had a proof that was too wide, and was stepped: 300 passes, or 16 hours each at full size.
 Nothing takes up a mean's error there, and the proof allowed it about 160 last places ([1871](1871-what-is-left-on-the-tape.md)).
 

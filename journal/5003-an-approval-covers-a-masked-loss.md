@@ -1,5 +1,7 @@
 # An approval covers the path of a masked loss
 
+Component: disclosure. Status: current.
+
 **The problem** is in [1945](1945-an-approval-misses-a-weighted-loss.md): a descent that records `sum(loss * inside)` asks for its path over all rows, with the mask as a weight, and its approval did not hold that.
 Four of the burst's 80 descents were stepped, and set its p99 under approvals at 138 s, against 34 s.
 

@@ -1,5 +1,7 @@
 # The interface of a prepared column
 
+Component: scan. Status: current.
+
 *Built, with the changes in [6101](6101-the-prepared-column-in-the-scan.md).* The scan, the tables of moments and the policy will all be rewritten on it, by different people, so its shape comes first.
 
 **The problem.** On a loan tape each job fills, caps and standardizes its own columns. A site shares work only between equal whole formulas (`DerivedTable`), and so shares next to nothing.

@@ -1,5 +1,7 @@
 # The interface of a version's certified groups
 
+Component: disclosure. Status: superseded by [6400](6400-certified-groups.md).
+
 *Agreed, and not built yet,* but for the counts of pairs.
 
 **The problem.** Under the library, each job's sums are judged again in every segment, fold and batch, by a second query engine outside the scan. The library finds its bins by trial and refusal.

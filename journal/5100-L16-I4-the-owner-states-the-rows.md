@@ -1,5 +1,7 @@
 # L16, I4: The owner states the rows
 
+Component: import. Status: current.
+
 **Problem.** A subtotal could become a loan, and a second export of a part could count twice. Twelve classes searched for them by
 chance, and each round found a narrower remainder. [3101](3101-I4-I7-K2-K16-what-no-file-shows.md) had shown why: each wrong file is some other owner's right file.
 

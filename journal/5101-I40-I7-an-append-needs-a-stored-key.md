@@ -1,5 +1,7 @@
 # I40, I7: An append needs a key, and a key is a stored column
 
+Component: import. Status: current.
+
 **I40.** Without keys, an append that repeated under a quarter of a dataset counted those rows twice. A control total does not help: a cumulative
 export's count is true. Nor can any comparison of cells, since two borrowers may have the same ones.
 

@@ -1,5 +1,7 @@
 # V2: Manifests are read
 
+Component: import. Status: current.
+
 **Problem.** An export whose manifest listed four parts and 600 rows was served with three parts and 450. Manifests were passed over with the notes and checksums.
 
 **Decision.** Every record of an export's parts is held against the folder, at a trial too. One that counts the rows is a control total ([5100](5100-L16-I4-the-owner-states-the-rows.md)).

@@ -1,5 +1,7 @@
 # K2: a site states its currency
 
+Component: import. Status: current.
+
 **Problem.** Plain amounts in euros and crowns were added, and so were two lenders' `kr` or `$`. No file shows the difference ([2702](2702-K2-plain-numbers-in-two-currencies.md)), so the owner must be asked. The question was how little to ask.
 
 | Option | What a consortium of one currency writes, for 400 columns | Against |

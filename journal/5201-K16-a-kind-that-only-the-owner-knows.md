@@ -1,5 +1,7 @@
 # K16: a kind that only the owner knows
 
+Component: import. Status: current.
+
 **Problem.** A spreadsheet's 45322 was drafted and published as a number. Subtracted from a real date, it is 25,569 days off.
 
 **The marked test was wrong.** It asked that 45292 to 45351 be drafted as dates. Those are also 60 salaries, and a date would still need its `day_zero`, which differs by four years between workbooks. But drafting `number` was a guess too.

@@ -1,5 +1,7 @@
 # C23: ticks and 16-bit numbers in an exported query
 
+Component: library. Status: current.
+
 **Ticks.** DuckDB reads Arrow's durations from Parquet as `BIGINT`, which a query scored as days. pandas writes them to SQLite as integers too. A limit on size cannot tell them apart: 3,600 is an hour in seconds, and ten years in days.
 So that type cannot be read for a duration, and the row gets NULL like any other that cannot. Whole days in such a column need a cast.
 

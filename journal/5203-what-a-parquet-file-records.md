@@ -1,5 +1,7 @@
 # V1, V3, V4: what a Parquet file records, and DuckDB passes over
 
+Component: import. Status: current.
+
 **A codec's checksum (V1).** A flipped bit in a GZIP page was published. We flipped one under each codec that has a checksum. DuckDB compares ZSTD's, where the writer gave one, and ignores GZIP's. Snappy, Brotli and raw LZ4 have none.
 So `PageChecksums` inflates each GZIP page with Commons Compress, which compares the trailer, and a test holds DuckDB to the other. A page of the second version has its levels before the stream, and may have no stream.
 GZIP files are thus inflated twice, so the columns' chunks are checked in parallel.

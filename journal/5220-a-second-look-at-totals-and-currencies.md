@@ -1,5 +1,7 @@
 # A second look at control totals and currencies
 
+Component: import. Status: record.
+
 [5100](5100-L16-I4-the-owner-states-the-rows.md) to 5102 and [5200](5200-K2-a-site-states-its-currency.md) to 5203 were tried by a reader who had not written them: as an owner would, from the manual and the changelog.
 The rules held for an export that is new. Nearly all the faults lay where a rule met something that the site had served already.
 

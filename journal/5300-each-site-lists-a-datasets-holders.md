@@ -1,5 +1,7 @@
 # Each site lists a dataset's holders
 
+Component: ledger. Status: current.
+
 **Problem (G4).** All coordinators' disks are put back while a lender is down. The ledger does not know that this lender has joined a dataset since, and a job completes without its rows.
 [3603](3603-G4-why-no-small-rule-closes-it.md) showed that no rule at the coordinator tells this from a reboot. It also listed the only kind of fix, witnesses of a first publication, and rejected it because it seemed to need every site, or most.
 That was the wrong guess. It needs only the dataset's other holders: every job on the dataset must hear them anyway, so a start waits for nobody.

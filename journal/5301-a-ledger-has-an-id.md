@@ -1,5 +1,7 @@
 # A ledger has an id
 
+Component: ledger. Status: current.
+
 **Problem (G21, G25).** Raft orders logs by term, which means nothing between two histories. [3403](3403-G21-the-wrong-ledger-had-the-later-term.md) and [3600](3600-G21-late-consent-silence-and-the-clock.md) made the new history's term the time in microseconds,
 which fails when the clock goes back. And old disks that the sites refused went on gaining terms, and kept two newer ones from serving ([3601](3601-G25-refused-disks-displaced-newer-ones.md)).
 3403 rejected an id because it cannot say which ledger is right. It need not: neither may displace the other.

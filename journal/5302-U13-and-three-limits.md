@@ -1,5 +1,7 @@
 # U13, and three known issues that were limits
 
+Component: jobs. Status: current.
+
 **U13.** `remove-site` begins a term without the site, while submissions are still being planned on the catalog of before. The planner asked for that site's rates, and got a 500. It now gets the assumed rates: the job plans again when it runs.
 Making the planner's view immutable would also have done, but `holds` and `shares`, its other questions, already answer for a site that is gone.
 

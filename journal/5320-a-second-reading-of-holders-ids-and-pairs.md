@@ -1,5 +1,7 @@
 # A second reading of the holders' lists, the ledger's id, and the part rule's shortcuts
 
+Component: ledger. Status: record.
+
 The reader wrote none of this code, and read it at `e608aa11`. **G4 and G21 are narrower, and not closed.** Nothing was mended here.
 
 ## The ledger's id ([5301](5301-a-ledger-has-an-id.md))

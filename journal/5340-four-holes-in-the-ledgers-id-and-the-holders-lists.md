@@ -1,5 +1,7 @@
 # Four holes in the ledger's id and the lists of holders
 
+Component: ledger. Status: current.
+
 **Problem.** A second reading of [5300](5300-each-site-lists-a-datasets-holders.md) and [5301](5301-a-ledger-has-an-id.md) reproduced four faults in one process.
 
 | Fault | Cause | Change |

@@ -1,5 +1,7 @@
 # `means` merges neighbours, for each column alone
 
+Component: library. Status: current.
+
 Bug C43.
 
 **Showed.** On a drawn book of 86,000 loans at lenders of 60,000, 20,000 and 6,000, under the library, the mean income by grade came as `A | D`, `B | F | G` and `C | E`.

@@ -1,5 +1,7 @@
 # A stability index has the bins that were asked for, or is refused
 
+Component: library. Status: current.
+
 Bug C33.
 
 **Showed.** 0.0095, where pandas' deciles give 0.65. A bin with 23% of the rows was kept whole by one cohort's few rows, and the shift lay within it.

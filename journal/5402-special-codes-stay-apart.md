@@ -1,5 +1,7 @@
 # A special code stays apart from real values
 
+Component: library. Status: current.
+
 Bug V5.
 
 **Showed.** A score has the codes -9, -8 and -7. The wanted edge -7 moved to -8, the nearest possible one, so that code shared a bin with real scores. The edge 0 was possible, and parts exactly the rows that were meant.

@@ -1,5 +1,7 @@
 # The median of a column that is mostly at its cap
 
+Component: library. Status: current.
+
 Bug C44.
 
 **Wrong guess.** [The first reading](4201-C43-C44-bins-that-serve-the-call-badly.md) was that the bin has no mode. I wrote a second search for one, and the median stayed NaN. The bin's table showed that it had the mode all along.

@@ -1,5 +1,7 @@
 # K19: only a relation of whole numbers is exact
 
+Component: library. Status: superseded by [7200](7200-K19-fit-the-remainder.md).
+
 **The problem.** A penalized fit set a combination of columns to zero if it was under 1e-9 to 1e-11 in every standardized row. But a ridge's slopes along a dependence are
 the combination's product with the residuals over the penalty, and a penalty of 1 on dollars is 2.5e-7 in standardized units. So a remainder of 1e-11 matters.
 On 4,000 rows, with `gross + y / 10^k` beside `net` and `interest`, against a solution in fractions:

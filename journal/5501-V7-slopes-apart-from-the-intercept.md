@@ -1,5 +1,7 @@
 # V7: slopes are checked apart from the intercept
 
+Component: accuracy. Status: current.
+
 **The problem.** An output's error is relative to its norm. A fit wrote one table, with the intercept and the standard errors. Slopes on dollars are about 1e-4 and an intercept about 1, so the slopes could lose four digits unseen.
 A ridge on a total that is off by 1e-7 returned slopes that were 1.6e-8 from those of exact arithmetic. With a label near 1e9 and two close columns they were 8.6e-8 from them.
 

@@ -1,5 +1,7 @@
 # A2: a result that is fed back has its range in every turn
 
+Component: accuracy. Status: current.
+
 **The problem.** An inner loop's result gets a range as wide as the perturbed runs drifted, so that a later clamp cannot hide that it has few digits. A result that an outer loop fed back got that range only in the last turn.
 The exemption was there for Newton's method, which caps a solver's rough step and corrects it in the next turn. But a script could clamp such a result in the rows, in an earlier turn, and keep what came of it.
 

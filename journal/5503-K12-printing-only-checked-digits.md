@@ -1,5 +1,7 @@
 # K12: printing only the digits that were checked
 
+Component: accuracy. Status: current.
+
 **The problem.** [The first fix](3701-K12-printed-numbers-and-small-counts.md) refused a job whose printed text differed between runs. Residuals always differ, so it needed exemptions: for what a loop had iterated on, for anything
 like a residual, for scripts that also write, and for counts beside a large sum. Each exemption was a way to print a wrong number. A variance of 1.016 was printed as 1.031.
 

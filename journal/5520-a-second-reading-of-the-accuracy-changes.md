@@ -1,5 +1,7 @@
 # A second reading of the changes to the accuracy check
 
+Component: accuracy. Status: record.
+
 **The problem.** Entries 5001 to 5003 and 5500 to 5503 change what is computed, proved, admitted and printed. A reader who had written none of it tried to get a wrong answer through each.
 All runs were in one process, on books of 1,200 rows, against the pooled run or exact arithmetic. Each carried product was also run with the carrying switched off.
 

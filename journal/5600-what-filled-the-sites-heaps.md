@@ -1,5 +1,7 @@
 # What filled the sites' heaps, and how the policy is charged
 
+Component: disclosure. Status: current.
+
 **Problem.** On the tape under approvals, all 200 jobs of the burst failed, and four lenders logged `OutOfMemoryError` in the scan's allocations. Those were victims.
 
 **Method.** The largest lender alone (100,800 rows, seed 61017), its usual heap of 725 MB, all 200 jobs, and five hyperthreads of a busy machine. Heap dumps were walked from the caches first

@@ -1,5 +1,7 @@
 # Pairs of sets are counted from bitmaps, once for each version
 
+Component: disclosure. Status: current.
+
 **Problem.** The part rule reads backwards until two sets differ in 50 rows, or a set has 50. Identical and disjoint sets never get there, and a loan tape has thousands: all the fields of an account have the same gaps.
 In a profile of ten jobs, `OverlapTally` and `Likeness` took 70% of the rule's time.
 

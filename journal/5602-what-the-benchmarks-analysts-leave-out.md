@@ -1,5 +1,7 @@
 # What the benchmark's analysts leave out under approvals
 
+Component: benchmark. Status: current.
+
 **Problem.** Once the sites survived, small lenders refused jobs for rare columns. The refusals are right, and real analysts would drop those columns. The benchmark's screen knew only the gate's rules.
 
 With `--approved` it now knows three more (`refusals.py`):

@@ -1,5 +1,7 @@
 # A partner stores a range for each lender
 
+Component: joins. Status: current.
+
 **Problem.** A partner could be joined only if it had exactly the lenders' keys, with each lender's in one unbroken range, and no join could leave a lender out. Real identifiers
 interleave and repeat, and a bureau knows about 85% of the borrowers and many other people.
 

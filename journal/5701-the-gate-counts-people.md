@@ -1,5 +1,7 @@
 # The gate counts people
 
+Component: joins. Status: current.
+
 **Problem.** Fifty rows may be one person's: monthly statements at a lender (K31), or a borrower whom a lender lists fifty times in a partner's range.
 
 | Option | |

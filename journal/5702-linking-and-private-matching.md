@@ -1,5 +1,7 @@
 # The link's protocol, and private matching
 
+Component: joins. Status: current.
+
 ## Who starts a link
 
 Lenders only dial out, and a link belongs to no job.

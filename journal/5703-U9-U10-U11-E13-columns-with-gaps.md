@@ -1,5 +1,7 @@
 # U9, U10, U11, E13: a partner's columns with gaps
 
+Component: joins. Status: current.
+
 Misses give every column of a partner's gaps, so these four refusals would have met every linked dataset.
 
 **U9 and U10 had one cause.** A linear form has at most eight atoms, and each filled column is one. The ninth made the whole matrix a single atom that spans two sites. A fill after `cbind`

@@ -1,5 +1,7 @@
 # A check of linking and the joined logit, by someone who wrote neither
 
+Component: joins. Status: record.
+
 **The book.** Three lenders of 9,000, 5,500 and 4,000 loans, with hashed text ids, up to two loans a person at each, repeats across lenders, and loan numbers that two lenders share.
 The partner knew 76% of the rows and 16,000 strangers, and had a text column and one with 12% gaps of its own. Links were private, and the sites admitted only the library.
 A second book of two lenders had flags aimed at single people. All ran on three busy cores, so there are no timings.

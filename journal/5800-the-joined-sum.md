@@ -1,5 +1,7 @@
 # The joined sum, as it was built
 
+Component: joins. Status: current.
+
 **Problem.** A logit on a lender's and a partner's columns was the last model of the brief that Larkspur refused. A design and a prototype in exact integers existed, but nothing had run on a network.
 The manual's page is [`docs/joined-logit.md`](../docs/joined-logit.md). This entry has the interface, where the code departs from the design, and what is left.
 

@@ -1,5 +1,7 @@
 # One fit for all of a script's runs
 
+Component: joins. Status: current.
+
 **Problem.** A joined gradient has noise near 1e-12 of the coefficients, and costs 430 bytes a row between the nodes. The accuracy check repeats a script beside perturbed runs.
 
 All figures are for 60,000 rows at three lenders, with 4+3 columns.

@@ -1,5 +1,7 @@
 # A harder yardstick, and each job's own caps
 
+Component: benchmark. Status: current.
+
 **Problem.** The pooled batch stacked descents by cohort and preparation. On the tape that made 36 stacks, of which 27 held one or two jobs, so it ran at the speed of memory and flattered us.
 And all the tape's jobs agreed on their caps, which would have let a site share whole prepared columns that real analysts do not share.
 

@@ -1,5 +1,7 @@
 # The cost of one round trip
 
+Component: jobs. Status: current.
+
 **Problem.** Among 14 lenders some site always withholds a cell of X'X, so every solver of the tape's burst asks all sites in each iteration. That is 23,000 to 40,000 round trips, and a millisecond at a site is 300 to 560 CPU seconds.
 On two small lenders under approvals a trip cost a site 14 ms and the leader 18 ms, or 33 ms where the script carries its residual. Those figures include each job's fixed costs, and the compiler, which is 20% at a site and 40% at the leader.
 

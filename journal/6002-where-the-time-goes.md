@@ -1,5 +1,7 @@
 # Where the time goes, now that the burst ends
 
+Component: benchmark. Status: record.
+
 **The question.** With prepared columns, shared tables, one table for all of a job's runs and certified groups, does the tape's burst end at sites that admit only approved scripts, and what limits it?
 
 **The answer.** It ends, and every answer that was checked is right. At 420,000 rows it takes about five times the [new pooled batch](6000-a-harder-yardstick.md), and at 2.1 million twice, against an aim of a half. The cores are full for the first three quarters, and solvers on logarithms come last.

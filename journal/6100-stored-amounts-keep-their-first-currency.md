@@ -1,5 +1,7 @@
 # Stored amounts keep their first currency
 
+Component: import. Status: current.
+
 **Problem.** A dataset that an earlier release stored has no currency, and took the configuration's at every start. A site that stated DKK at its upgrade, and EUR before its next publication,
 pooled its crowns as euros ([5220](5220-a-second-look-at-totals-and-currencies.md) left that open, saying that nothing stored could tell). `UnitsRuleTest` showed it, with no disk, one disk and both disks lost.
 

@@ -1,5 +1,7 @@
 # The prepared column in the scan
 
+Component: scan. Status: current.
+
 **The problem.** A site shared work only between equal whole formulas. On the tape every job has its own columns, caps and fills, so each computed all its cells in every pass, one operator at a time.
 In a profile of 70 descents, their arithmetic was 16% of the lender's time, and making their rows about half.
 

@@ -1,5 +1,7 @@
 # A job says whom it leaves out
 
+Component: ledger. Status: current.
+
 **Problem.** Python's `without("a")` sent the catalog's other sites as `sites`. After a restore with old settings the catalog lacks a lender that joined later, so the job named a list without it.
 The holders' check ([5340](5340-four-holes-in-the-ledgers-id-and-the-holders-lists.md)) rightly drops a holder that a job does not ask for, and the result lacked that lender's rows.
 

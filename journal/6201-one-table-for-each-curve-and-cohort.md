@@ -1,5 +1,7 @@
 # One table for each curve and cohort
 
+Component: scan. Status: current.
+
 **Problem.** On the tape each of 200 jobs summed X'X of its own filled, capped or logged columns, and audited it to the last row. There are only 37 pairs of a curve and a cohort ([5004](5004-the-prepared-column.md)).
 
 **Method.** The 200 jobs' tables, each job with its own caps, were asked of one evaluator in process: 100,800 or 16,800 rows, four hyperthreads, warm code, decoding included.

@@ -1,5 +1,7 @@
 # A solver's table and sample stay its own
 
+Component: scan. Status: current.
+
 **Problem.** Solvers fell to a pass in each iteration when there was no room for their tables ([5006](5006-where-the-time-goes.md)). The design also wanted one audit sample for each curve and cohort.
 
 Method as in [6201](6201-one-table-for-each-curve-and-cohort.md), with the 80 solvers' products of one random column, on 16,800 rows.

@@ -1,5 +1,7 @@
 # K19: a remainder must be rounding, and say nothing of the label
 
+Component: library. Status: superseded by [7200](7200-K19-fit-the-remainder.md).
+
 **The problem** ([5520](5520-a-second-reading-of-the-accuracy-changes.md)). Columns counted as exactly dependent if whole multiples of them missed a constant by under 2^-50 of the terms.
 Two times in seconds that are a microsecond apart do. Their slopes came out as 6e-8, where exact arithmetic has 1.4e-4.
 

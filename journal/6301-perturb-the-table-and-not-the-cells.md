@@ -1,5 +1,7 @@
 # Perturb the table, and not the cells
 
+Component: accuracy. Status: current.
+
 **The problem.** Each perturbed run moved a fill or a logarithm, and so had every site build, audit and keep another X'X. A trace of the tape's jobs showed three to nine tables for each, in two separate passes.
 
 | Option | |

@@ -1,5 +1,7 @@
 # One round trip for each iteration
 
+Component: accuracy. Status: current.
+
 **The problem.** Among 14 lenders some site withholds a cell, so all 80 solvers of the burst ask the sites in each iteration, and made 40,340 round trips ([5006](5006-where-the-time-goes.md)). A trace showed four causes.
 
 | Cause | Change |

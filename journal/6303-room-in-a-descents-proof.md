@@ -1,5 +1,7 @@
 # Room in a descent's proof
 
+Component: accuracy. Status: current.
+
 **The problem.** One of 80 descents was stepped at 2.1 million rows ([5006](5006-where-the-time-goes.md)). That job was not run again. With a momentum of 0.9, which the mix can draw, one of eight was stepped on 54,600 rows:
 logarithms without an intercept, whose coefficients have a length of only 0.15. Its forecast was 7.7e-10, **so it was tried, and then both passes were too wide.**
 

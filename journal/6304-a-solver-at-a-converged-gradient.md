@@ -1,5 +1,7 @@
 # A solver at a converged gradient
 
+Component: accuracy. Status: current.
+
 **The problem.** Honest Newton-CG logits were refused as `NUMERICALLY_UNSTABLE`. Of 40 with drawn stopping rules on 25 columns, 22 were. Each was also run pooled on six orders of the rows.
 
 | | Fits | The orders differ by |

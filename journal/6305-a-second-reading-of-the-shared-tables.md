@@ -1,5 +1,7 @@
 # A second reading of the shared tables
 
+Component: scan. Status: record.
+
 **The problem.** A site now derives a job's X'X from a table that jobs share. A reader who had not written that tried to get a wrong cell from it, or one that the job's own table would withhold.
 
 **How.** About 370 books of 3,000 rows and 56 columns, in one process, with eight jobs each. About 1,100 of those tables were derived.

@@ -1,5 +1,7 @@
 # Groups are certified by a survey, when a job first asks
 
+Component: disclosure. Status: current.
+
 **Problem.** The library found its bins by trial and refusal, 250 round trips for the information values of 25 columns. Each trial edge was judged by a reading of its own, outside the scan.
 [5005](5005-the-certificate.md) agreed on one certificate for each version. This entry says where the build departs from it, and why.
 

@@ -1,5 +1,7 @@
 # The part rule runs before the pass
 
+Component: disclosure. Status: current.
+
 **Problem.** The rule took back what the gate had cleared, and only the order of calls kept that from leaving. A refused sum had first waited for its pass. And a shared X'X was refused whole for one column, which failed joins that did not read it (U4).
 
 **Decision.** `StepChecks` lists the checks, and gives the scan only what they admit. The old rule had used the gate's answer in three ways, and each needed something else:

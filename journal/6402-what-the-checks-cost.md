@@ -1,5 +1,7 @@
 # What the policy's checks cost
 
+Component: disclosure. Status: current.
+
 One run each, on four hyperthreads of a machine whose load was above its cores. Take the ratios, not the seconds.
 
 ## The tape under approvals

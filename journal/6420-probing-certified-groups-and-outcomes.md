@@ -1,5 +1,7 @@
 # Certified groups and declared outcomes, tried by someone who did not build them
 
+Component: disclosure. Status: record.
+
 **The question.** At a site that admits only the library, can ordinary calls, alone or subtracted, give one borrower's value, or a count that the manual says is withheld?
 The code was read first. Then books with planted rows, of 3,000 to 12,000 loans, were tried through the Python client on a local cluster of one or two lenders.
 

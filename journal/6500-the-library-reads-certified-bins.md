@@ -1,5 +1,7 @@
 # The library reads certified bins, and no longer searches
 
+Component: library. Status: current.
+
 Bugs V6, X13 and S12. [5005](5005-the-certificate.md) has the interface that was agreed.
 
 **The problem.** The library found a column's bins by asking whether each candidate would pass. On a book of 500,000 loans, `describe` of 44 columns took 35 round trips, and the information values of 25 took 250.

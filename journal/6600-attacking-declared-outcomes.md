@@ -1,5 +1,7 @@
 # Declared outcomes, attacked before they were built
 
+Component: disclosure. Status: current.
+
 **The problem.** Fifty defaults in every bin left a lender with 162 defaults one to three bins a column, and so the whole pool. The design lets an owner declare a flag, whose count then rests on its
 bin's rows (rule 2), makes detail cost defaults (rule 3), and keeps amounts strict (rule 5). It had been attacked only by its author, and only in one part of one version.
 

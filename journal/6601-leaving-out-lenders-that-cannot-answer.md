@@ -1,5 +1,7 @@
 # Leaving out the lenders that cannot answer
 
+Component: library. Status: current.
+
 **The problem.** One lender with 48 defaults in a window refused an out-of-time fit, and the next one then refused its cross-validation. An analyst found them one job at a time. Often the error named none,
 since the library's scripts catch a refusal and stop in their own words. And hints advised leaving out lenders where a policy or a join forbade it.
 

@@ -1,5 +1,7 @@
 # Newton's steps, and standard errors, where blocks of the Hessian are withheld
 
+Component: library. Status: current.
+
 Replaces the method of [0256](0256-fitting-without-the-hessian.md), and the verdict of [1441](1441-no-standard-error-without-a-bound.md).
 
 **The problem.** A logit on 25 columns, ten of them text, at seven lenders with 500,000 loans, took 180 round trips and 442 s on three cores, and had no standard errors.

@@ -1,5 +1,7 @@
 # A lender's terms bind its range, and filled cells hide nobody
 
+Component: joins. Status: current.
+
 Both leaks were found in [5720](5720-a-check-of-linking-and-the-joined-logit.md).
 
 ## J2

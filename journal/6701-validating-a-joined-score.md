@@ -1,5 +1,7 @@
 # Validating a joined score by waves, and not by a histogram
 
+Component: joins. Status: current.
+
 **Problem.** A joined logit could be fitted but not validated, since no site has a row's score. The first design had a histogram: each site rounds its part, a lookup gives shares of each bin's count, and a secret comparison clears the counts.
 
 ## Why not the histogram

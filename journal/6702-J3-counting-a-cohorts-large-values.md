@@ -1,5 +1,7 @@
 # Counting a cohort's large values in secret, and why a joined logit is still refused
 
+Component: joins. Status: superseded by [7500](7500-J3-J6-a-graded-count-in-each-pass.md).
+
 **Problem (J3).** A joined logit on 800 of a lender's 4,000 rows was refused, with a message about a long tail in a normal column.
 
 **Wrong guess.** I took it for the fit's floor. The first refusal came earlier, in `prepare`: the column's variance in the cohort is a masked product of the cohort with its square. In the worst order the cohort has the 800 smallest squares,

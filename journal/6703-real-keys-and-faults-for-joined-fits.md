@@ -1,5 +1,7 @@
 # Real keys in the generator, and joined fits under the promise checker
 
+Component: joins. Status: current.
+
 ## Real keys
 
 `generate --keys real` keeps each row's lender and noise, and gives it its person's hidden factors. The default draws exactly what it drew, since the benchmark and the fault harness rest on it.

@@ -1,5 +1,7 @@
 # A second look at the waves
 
+Component: joins. Status: record.
+
 [6701](6701-validating-a-joined-score.md) and 6702 were read by someone who had not written them, and five books were tried on a lender, a partner and a dealer in one process. It took ten minutes, and is no audit.
 
 ## Found, and open: J6

@@ -1,5 +1,7 @@
 # A forgotten holder outlasts the one site that remembers it
 
+Component: ledger. Status: current.
+
 **Problem.** After a restore with old settings, lender B is known only from lender A's list ([5300](5300-each-site-lists-a-datasets-holders.md)). That was one file, in A's `mark_dir`.
 The leader passed the name to other holders, but kept it only in memory. Four new tests showed jobs that opened without B: A's `mark_dir` is lost, or is old; A is heard and then loses both disks; A is heard and removed, and C begins the dataset anew.
 

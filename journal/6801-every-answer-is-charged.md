@@ -1,5 +1,7 @@
 # Every answer is charged before it is asked for
 
+Component: jobs. Status: superseded in part by [7701](7701-answers-are-added-as-they-arrive.md).
+
 **Problem (U5).** 80 ridge jobs ran a second time beside a slow site, and the leader died of a full heap with 11 MB counted. A table that had ever been asked for counted as free.
 But the cache of copies holds an eighth of the heap, and each job that waits for the slow site holds the other sites' tables besides.
 

@@ -1,5 +1,7 @@
 # A slow site's jobs give way
 
+Component: jobs. Status: current.
+
 **Problem (U6).** 1,020 stepped jobs waited for one site at a tenth of its speed. A mean on two idle sites was still queued after 45 s, at priority 9. Jobs gave way only for a site that was silent.
 Memory had the same fault: a job that was asked for it noticed only at its next round trip.
 

@@ -1,5 +1,7 @@
 # The planner knows the widest table
 
+Component: planner. Status: current.
+
 **Problem (U8).** At 1,600 columns `explain` promised 4 round trips, conjugate gradient took 104, and PCA was accepted and then failed. Only the sites knew the limit on an X'X.
 Two more cases had the same cause: a table of 1,200 columns of 2,000 was rounded up to the whole dataset, and a descent was promised a proof that needs that table.
 

@@ -1,5 +1,7 @@
 # A version serves once it has cover, and each view has its own
 
+Component: store. Status: current.
+
 **The problem.** Under the library a book whose loans are repaid could not be published: 1,000 new rows counted as 32, since dropped rows of a one-column dataset cancelled equal new ones (U3).
 An append with 40 defaults was served at once, and the default rate was then withheld for good (U2). Matured labels counted for nothing, so after any rewrite the rate needed 50 defaults among *new* loans, which have none yet.
 Erasing a borrower took four steps, one of them a shell loop.

@@ -1,5 +1,7 @@
 # An attack on the rules for versions
 
+Component: disclosure. Status: record.
+
 The design for rolling books lets a site serve a new part of its rows if the part has *cover*: rows that were never served, plus the
 smaller side of each class of rows that it splits. Its proof is about totals of one unchanging column over one family of sets.
 The engine releases more than that: sums over defaults, X'X, amounts by bin. So each gap between the proof and the engine was tried before

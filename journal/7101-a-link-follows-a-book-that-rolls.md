@@ -1,5 +1,7 @@
 # A link follows a book that rolls
 
+Component: joins. Status: current.
+
 A lender may now answer a cohort from an earlier version than its whole book. A partner had one range for each lender, in the order of
 that lender's current rows, so every join on such a cohort would have failed with `KEY_MISMATCH`.
 

@@ -1,5 +1,7 @@
 # Twelve rolling months
 
+Component: disclosure. Status: current.
+
 ## A date belongs to a dataset, and not to a version's name
 
 | Option | |

@@ -1,5 +1,7 @@
 # K19: fit the remainder, and guess nothing
 
+Component: library. Status: current.
+
 **The problem.** [6300](6300-K19-a-remainder-must-be-rounding-and-say-nothing.md) left a remainder of a few last places out of a penalized fit, unless it predicted the label. Against fractions on the stored doubles, on the 4,000 rows of `test_slopes.py`, leaving it out is off by:
 
 | Column | A twelfth | A rate of 1.0873 | A computed sum of 12 items | A total in cents | One of 1e8 in cents |

@@ -1,5 +1,7 @@
 # One sum for all of a job's runs
 
+Component: accuracy. Status: current.
+
 **The problem.** After [6301](6301-perturb-the-table-and-not-the-cells.md) each perturbed run still had the sites sum its own columns. A solver on logarithms asked for its means, its squares and X'y six or seven times each.
 A descent took two round trips for nothing else. They were a quarter of the largest lender's time ([6002](6002-where-the-time-goes.md)).
 

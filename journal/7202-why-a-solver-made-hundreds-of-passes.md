@@ -1,5 +1,7 @@
 # Why a solver made hundreds of passes, and why one repeated its trips
 
+Component: accuracy. Status: current.
+
 **The problem.** One solver of the burst made 224 passes at the smallest lender, and another 625 ([6002](6002-where-the-time-goes.md)). A third took three times its round trips.
 All 80 solvers of seed 81202 were put to the two smallest lenders, of 4,200 and 8,400 rows, with a line for each product that a sample did not clear.
 

@@ -1,5 +1,7 @@
 # The runs' aggregates are compared by their place in the script
 
+Component: accuracy. Status: current.
+
 **The problem.** `NoisyAggregates` numbered the distinct recipes of a line as their answers arrived, and compared the runs' aggregates by that number ([6602](6602-newton-with-withheld-blocks.md)).
 Two recipes can be one in the script's own run and two in a perturbed run. All later numbers then differ, an honest sum seems to have moved, and the run with zeros is given 0 for another honest sum.
 

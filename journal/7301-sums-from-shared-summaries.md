@@ -1,5 +1,7 @@
 # Means and deviations from shared summaries
 
+Component: scan. Status: current.
+
 **The problem.** Plain sums of prepared columns were 39% of the largest lender ([6002](6002-where-the-time-goes.md)). Each mean, deviation and count of gaps took a pass, and so did its twins in the perturbed runs.
 
 **The design.** `CurveSummary` holds a cohort's sums of clamped curves and of their squares, in twice a double's digits, and the count of gaps. Any fill, shift, scale or choice of columns follows from it.

@@ -1,5 +1,7 @@
 # Where a lender's time goes
 
+Component: benchmark. Status: record.
+
 **The answer.** A further row costs one lender about **1,400 µs** for the whole burst on a busy machine, against the aim of 570. With all twins filtered out, on a quieter one, it was 840. No item is over a third, and the small changes that were tried gained nothing.
 
 **Method.** The 200 jobs of seed 73001 ran against one lender of 50,400 rows, whose steps were recorded. They were replayed against an evaluator in process, on that lender's rows or on 100,800, after a first round to warm the code.

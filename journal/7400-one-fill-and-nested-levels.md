@@ -1,5 +1,7 @@
 # One fill for all lenders, and levels that nest between cohorts
 
+Component: disclosure. Status: current.
+
 Bugs C47 and K33's level case, which came with [certified groups](6400-certified-groups.md), and a leak that [6500](6500-the-library-reads-certified-bins.md) only suspected.
 
 ## The fill

@@ -1,5 +1,7 @@
 # One rule for two columns' bins
 
+Component: disclosure. Status: current.
+
 **Problem.** A test was compared with another column by a detector for each case: a cut, a band beside an edge, a union of levels, a union of few values, a pool, an exact cut that the other column may not have, and gaps against gaps.
 A second reader cleared most pairs from bitmaps first. Unions on both sides still passed, which was X7.
 

@@ -1,5 +1,7 @@
 # A sum's shape is judged once
 
+Component: disclosure. Status: current.
+
 **Problem.** The part rule was a quarter of a small lender's time in the burst, most of it in reading recipes column by column ([6002](6002-where-the-time-goes.md)).
 
 **Method.** 30 approved jobs of the tape's burst, with 60 iterations, at two lenders of 5,600 and 6,300 rows that had just started. Samples of a flight recording at both, in one run each, on four busy hyperthreads. Every answer was right in each run.

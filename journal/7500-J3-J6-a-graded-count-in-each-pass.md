@@ -1,5 +1,7 @@
 # A graded secret count in each pass (J3, J6)
 
+Component: joins. Status: current.
+
 **J3.** A pass certified each cell for the worst order of the two sites' rows. In that order a cohort of a fifth of the rows is all misses, so its logit was refused ([6702](6702-J3-counting-a-cohorts-large-values.md)).
 
 The table is derived, for a normal column, 7% defaults and people with two loans, where rule 4 needs a mass of 2.44 peaks.

@@ -1,5 +1,7 @@
 # Weights and a Hessian, by one shared multiplication
 
+Component: joins. Status: current.
+
 **Problem.** A joined logit had no weights and no standard errors.
 
 **Weights.** The shares of the sigmoid are multiplied by a factor that one site knows (`SharedWeighing`). The product of the two masks goes into the mask of the rescaling, so the dealer sends no triple: 22 bytes between the sites, and 27 from the dealer.

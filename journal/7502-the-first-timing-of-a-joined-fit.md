@@ -1,5 +1,7 @@
 # The first timing of a joined fit, which misses its targets
 
+Component: joins. Status: record.
+
 `bin/larkspur bench logit`, once, on 32 cores that ran all 22 nodes: 2.1 million rows of the dense book, 80 ms, 1 Gbps, four dealers, under the library. The time includes `prepare`.
 
 | Columns | Target | Measured | Wire time at the partner | |

@@ -1,5 +1,7 @@
 # The catalog shows what the ledger has
 
+Component: jobs. Status: current.
+
 **Problem.** A leader acted on an announcement at once, and wrote it up to 250 ms later. An analyst could see a lender's withdrawal refuse a job, and then find its range served again once the lender and the leader had died.
 [6700](6700-J1-J2-a-lenders-terms-and-filled-cells.md) held that no order of writes closes the window, and made the test wait for the ledger. That mixed up two windows. A change that nobody has heard of cannot bind, but one that has been shown must.
 

@@ -1,5 +1,7 @@
 # An outage costs its own length
 
+Component: jobs. Status: current.
+
 **Problem.** A site that was away for 120 s failed its jobs, and a repeat began from nothing. At 99.5% uptime that is 12 to 59% of two-hour jobs at 17 sites (derived).
 
 **Change.** A job that meets the deadline stores all its replies. With a long `wait_for_sites` it then closes its attempt, leaves the queue, and later goes on exactly as under a new leader. Otherwise it fails, and its row keeps the pieces for a day of the ledger's clock.

@@ -1,5 +1,7 @@
 # A step that is asked again
 
+Component: jobs. Status: current.
+
 **Problem.** One site's restart in a descent's last pass made the others repeat it, since they remembered replies only up to 8,192 cells and a path has 108,000. A new leader cancelled the pass everywhere. A reply was also tied to its step's number, so a suspension lost it too.
 
 **Change.** An attempt's passes outlast its leader, and are named by their fragments, checks, threshold and approvals. A second asker joins the future or gets the verdicts, and the reply is screened and logged under its own stamp.

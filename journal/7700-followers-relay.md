@@ -1,5 +1,7 @@
 # Followers relay to the leader
 
+Component: jobs. Status: current.
+
 **Problem (T1).** A follower answered with 307. An analyst who could not reach the leader was never served, unless no analyst could: only then did the leader hand over.
 
 | Option | Why not |

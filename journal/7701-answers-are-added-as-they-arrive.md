@@ -1,5 +1,7 @@
 # Answers are added as they arrive
 
+Component: jobs. Status: current.
+
 **Problem (U7).** A job held every site's answer until the last had come: 129 MB for an X'X at 100 sites, so a leader of 8 GB admitted about 24 such jobs.
 The cache kept each site's part, which is eight tables at 100 sites. 100 jobs on 20 tables moved 7.9 GB.
 

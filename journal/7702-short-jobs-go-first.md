@@ -1,5 +1,7 @@
 # Short jobs go first
 
+Component: jobs. Status: current.
+
 **Problem.** During a burst of 1,000 a mean waited 133 s to be accepted, since scripts were planned in the order of arrival. It could then wait for one of the 1,000 places,
 and for a core at the coordinator, because a stretch of arithmetic counted as long by the clock.
 

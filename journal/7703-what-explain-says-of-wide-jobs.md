@@ -1,5 +1,7 @@
 # What `explain` says of wide jobs
 
+Component: planner. Status: current.
+
 **Problem.** `explain` said 0.8 s for a PCA of 1,600 columns that took 48 ([6803](6803-the-planner-knows-the-widest-table.md)). It priced nothing that a script computes at the coordinator.
 
 | Nanoseconds for the cube of the rows, on one thread | 400 | 1,000 | 2,000 |

@@ -1,5 +1,7 @@
 # A model's review, without a new guard
 
+Component: library. Status: current.
+
 **The problem.** At safe sites a second analyst was denied a saved model, a cut-off needed `evaluate`, monitoring needed a policy edit a month, and the AUC's bounds were wider than most gains between two models.
 
 Figures are from one run on 204,000 drawn loans at three lenders, with the outcome declared, on a machine loaded far beyond its cores.

@@ -1,5 +1,7 @@
 # Progress only where it is known
 
+Component: jobs. Status: current.
+
 **The problem.** The console's bar was round trips over the first estimate, capped at 97%, where it stood for most of a long job. Printed lines came only at the end, and a failed job lost them.
 
 **The count.** A rehearsal already knows whether it guessed a branch or a size, or stopped short. If it did neither, and no loop runs ahead, the plan says that its round trips are known.

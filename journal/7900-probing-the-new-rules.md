@@ -1,5 +1,7 @@
 # Probing the rules for versions, products and cut-offs
 
+Component: disclosure. Status: record.
+
 Someone who had written none of [7000](7000-rolling-books.md), [7800](7800-a-models-review.md), 7400 to 7402 and 7500 read them, and then asked for one borrower's values, as an analyst with the library.
 It took twenty minutes, and is no audit. Every leak below was run.
 

@@ -1,5 +1,7 @@
 # A second reading of the changed tests, and of sums that are no longer taken
 
+Component: testing. Status: record.
+
 ## A wrong answer in K19
 
 [7200](7200-K19-fit-the-remainder.md) fits what is left of a dependence, but gives rows that are filled with means the others' mean remainder. It knew such a row only by its lying within 2^-36 of the means.

@@ -1,5 +1,7 @@
 # 7950: Does honest work still pass?
 
+Component: testing. Status: record.
+
 The review of a model (cut-offs, monitoring, `score`) was written before rolling books, and the two had never met. We made the calls of the manual on one cluster under the library.
 
 The book was `rolling_book` at 250,000 rows, and four of its lenders: 80,000, 60,000, 30,000 and 12,500 loans, with 2,052, 1,811, 751 and 382 defaults. A linked bureau knew 85% of the borrowers.

@@ -80,11 +80,11 @@ class DocumentsTest {
 
     @Test
     void theJournalsIndexListsEveryEntry() throws IOException {
-        List<String> listed = matches(LINK, JOURNAL.resolve("README.md"));
+        List<String> listed = matches(LINK, JOURNAL.resolve("INDEX.md"));
         assertThat(pagesIn(JOURNAL).stream()
                         .map(entry -> entry.getFileName().toString())
                         .filter(entry -> !listed.contains(entry)))
-                .containsExactly("README.md");
+                .containsExactly("INDEX.md");
     }
 
     @Test
