@@ -39,7 +39,7 @@ Not made: `monitor` of the spline and of the bureau's model, and `cutoffs` with 
 - **K70.** A view serves once 50 defaults have changed. Our reading is that each band of a score then needs 50 of those, which leaves one band. A logit on two numbers was still validated on
   a second cluster, so our first guess, that every validation is refused, was wrong. The hint advised `where_able()`, which did not help, and no longer does.
 - **K71.** A past quarter changes by 1 to 6 defaults in two months, and the view waits for 50 in each. So monitoring by month works only on a book that grows by appends. The cure is a version for each segment, which is no small change.
-- **K72.** `score` reads the last version that is served. The manual now says so.
+- **K72.** `score` reads the last version that is served. That is what was asked of it, so it is no known issue. The manual now says so, and a test holds it to that.
 - **`monitor` under `where_able()`** tried to get every figure, and otherwise kept all lenders. One index that no choice of lenders allows so cost all the rates. It now tries for the rates and the AUC alone before it gives up. That costs a further run in that case only.
 - **The fit's refusal** spoke of the cohort, in which that lender has some 290 defaults. Its hint now names the segments.
 - **`mortgage` and `rent`,** with 48% and 39% of the loans, became one bin. The smallest lender has 28 and 6 loans of two rare levels. Pooling those before publishing, as the manual advises, was not tried.

@@ -8,7 +8,7 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.ingest.RowSource;
 
-/** One dataset of a site's latest publication, for the owner's own process. It changes no file, so the site may be running. */
+/** One dataset of the version that a site serves, for the owner's own process. It changes no file, so the site may be running. */
 public final class PublishedRows implements AutoCloseable {
     private final DataVersion version;
     private final List<TableFile> files = new ArrayList<>();
