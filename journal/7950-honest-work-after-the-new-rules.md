@@ -43,3 +43,11 @@ Not made: `monitor` of the spline and of the bureau's model, and `cutoffs` with 
 - **`monitor` under `where_able()`** tried to get every figure, and otherwise kept all lenders. One index that no choice of lenders allows so cost all the rates. It now tries for the rates and the AUC alone before it gives up. That costs a further run in that case only.
 - **The fit's refusal** spoke of the cohort, in which that lender has some 290 defaults. Its hint now names the segments.
 - **`mortgage` and `rent`,** with 48% and 39% of the loans, became one bin. The smallest lender has 28 and 6 loans of two rare levels. Pooling those before publishing, as the manual advises, was not tried.
+
+## The tutorial's ending, which did not pass
+
+8a49e88eb gave the tutorial's million rows drawn dates, and added a second analyst's validation, a cut-off and three months of monitoring. Its figures were written before any run.
+The whole test never ended, so we ran that section alone on the test's cluster. `share` and `validate` passed, and the cut-off at 0.4 was within its stated errors of pandas'.
+
+`monitor` gave the right rows, default rates of 0.28 and every index. But **`predicted_rate` was NaN with an empty `reason`,** and the AUC was 0.807, within 0.71 to 0.90, where the whole book has 0.838.
+The smallest lender has some 1,700 loans a month. Our guess is that the sites refuse a sum of the score, since a bin of `Home` has about ten of those. The section was taken out again. Nobody has run it after an append.
