@@ -1031,3 +1031,8 @@
 - [3909](3909-three-scenarios-on-three-seeds-were-not-run.md) Three scenarios on three seeds were not run
 - [7920](7920-a-second-reading-of-tests-and-sums.md) A second reading of the changed tests, and of sums that are no longer taken *(record)*
 - [7950](7950-honest-work-after-the-new-rules.md) 7950: Does honest work still pass? *(record)*
+- [7961](7961-the-privacy-pages-for-an-outsider.md) 7961: The privacy pages, for an outsider *(record)*
+- [7962](7962-rewriting-the-analysts-pages.md) 7962: Rewriting the analyst's pages *(record)*
+- [7963](7963-the-operators-pages-for-an-outsider.md) The operators' pages and three references, for an outsider *(record)*
+- [7964](7964-the-pages-on-data-partners-and-limits.md) 7964: The pages on data, partners and limits, rewritten *(record)*
+- [7965](7965-internals-in-plain-words.md) The pages on internals and fault tests, in plain words *(record)*
