@@ -1036,3 +1036,5 @@
 - [7963](7963-the-operators-pages-for-an-outsider.md) The operators' pages and three references, for an outsider *(record)*
 - [7964](7964-the-pages-on-data-partners-and-limits.md) 7964: The pages on data, partners and limits, rewritten *(record)*
 - [7965](7965-internals-in-plain-words.md) The pages on internals and fault tests, in plain words *(record)*
+- [7966](7966-a-first-reading-of-the-manual.md) 7966: A first reading of the manual, by a modeller and a data owner *(record)*
+- [7967](7967-what-the-shorter-manual-lost.md) 7967: What the shorter manual lost *(record)*

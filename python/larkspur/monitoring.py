@@ -132,7 +132,8 @@ class _Drift:
 
 def _frame(lines: Mapping[Segment, Figures], drifts: Sequence[str]) -> Any:
     for line in lines.values():
-        line.setdefault("predicted_rate", line.get("estimated rate", math.nan))
+        if math.isnan(line.setdefault("predicted_rate", line.get("estimated rate", math.nan))) and "default_rate" in line:
+            line["reason predicted_rate"] = "predicted_rate: some lender refuses to sum the predictions in this segment"
     names = ["psi", "default_rate", "predicted_rate", "auc", "auc_low", "auc_high", *drifts[1:]]
     columns: Figures = {"rows": [segment.rows for segment in lines]}
     columns |= {name: [line.get(name, math.nan) for line in lines.values()] for name in names}

@@ -7,7 +7,8 @@ import larkspur
 import numpy as np
 import pandas as pd
 import pytest
-from larkspur import LogisticRegression, errors
+from larkspur import LogisticRegression, errors, monitoring
+from larkspur._segments import Segment
 from numpy.testing import assert_allclose, assert_array_equal
 from sklearn import linear_model, metrics
 
@@ -154,6 +155,11 @@ def test_monitoring_equals_pandas_in_each_quarter(model):
             assert line[name] == pytest.approx(np.sum((after - before) * np.log(after / before)), rel=1e-9)
     assert len(found.attrs["tables"]["2024-10-01", "psi"]) >= 8
     assert_array_equal(larkspur.plot_monitoring(found).axes[2].lines[0].get_ydata(), found.auc)
+
+
+def test_a_predicted_rate_that_no_site_gives_has_a_reason():
+    found = monitoring._frame({Segment("March", None, 900): {"default_rate": 0.03, "estimated rate": np.nan}}, ["psi"])
+    assert np.isnan(found.predicted_rate["March"]) and found.reason["March"].startswith("predicted_rate: ")
 
 
 def test_monitoring_by_an_undeclared_column_says_what_owners_must_add(model):
