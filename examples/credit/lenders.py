@@ -3,7 +3,7 @@
     python3 examples/credit/lenders.py credit_data --rows 200000 --out lenders
 
 The rows are drawn with replacement, and are otherwise as their R package ships them: text, missing cells and all.
-With --bureau, a credit bureau holds those columns instead, under the same keys.
+With --bureau, a credit bureau holds those columns instead, under the same keys. The data have no dates, so --issued draws them.
 """
 
 import argparse
@@ -30,6 +30,10 @@ def resampled(name: str, rows: int, seed: int = 1) -> pd.DataFrame:
     return frame.iloc[np.random.default_rng(seed).integers(len(frame), size=rows)].reset_index(drop=True)
 
 
+def dated(frame: pd.DataFrame, first: str, last: str) -> pd.DataFrame:
+    return frame.assign(Issued=np.random.default_rng(0).choice(pd.date_range(first, last), len(frame)))
+
+
 def deal(frame: pd.DataFrame, name: str, folder: Path, percent=PERCENT) -> np.ndarray:
     """Returns each row's lender."""
     ends = np.cumsum(percent) * len(frame) // sum(percent)
@@ -46,9 +50,11 @@ if __name__ == "__main__":
     parser.add_argument("--rows", type=int, default=200_000)
     parser.add_argument("--out", type=Path, required=True)
     parser.add_argument("--bureau", nargs="+", default=[], metavar="COLUMN")
+    parser.add_argument("--issued", nargs=2, metavar=("FIRST_DAY", "LAST_DAY"))
     options = parser.parse_args()
     for dataset in options.datasets:
         rows = resampled(dataset, options.rows)
+        rows = dated(rows, *options.issued) if options.issued else rows
         deal(rows.drop(columns=options.bureau), dataset, options.out)
         if options.bureau:
             (options.out / "partner-1").mkdir(exist_ok=True)

@@ -7,10 +7,12 @@ import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
 import pandas as pd
 import pytest
 import statsmodels.api as sm
 from numpy.testing import assert_allclose
+from sklearn.metrics import roc_auc_score
 
 from ...harness.command import ROOT, larkspur
 from .credit import EXAMPLE
@@ -43,6 +45,20 @@ class OtherFigures(doctest.OutputChecker):
         return not want.startswith("larkspur.errors.") or super().check_output(want, got, optionflags)
 
 
+def assert_reviewed(names, rows):
+    cutoff = names["cutoff"].iloc[0]
+    approved = rows.risk <= cutoff.cutoff
+    assert abs(cutoff.approval_rate - approved.mean()) <= cutoff.approval_rate_error
+    assert abs(cutoff.bad_rate - rows.bad[approved].mean()) <= cutoff.bad_rate_error
+    months = rows[rows.Issued >= "2025"].groupby(rows.Issued.str[:7] + "-01")
+    assert list(names["months"].index) == list(months.groups)
+    for month, own in months:
+        line = names["months"].loc[month]
+        assert_allclose([line.rows, line.default_rate], [len(own), own.bad.mean()], rtol=1e-9)
+        assert np.isnan(line.predicted_rate) and "predicted_rate" in line.reason
+        assert line.auc_low <= roc_auc_score(own.bad, own.risk) <= line.auc_high
+
+
 def follow(text, checker, jobs_before=0):
     """Runs the page's Python, compares its model with statsmodels' on the lenders' files, and gives the jobs so far."""
     session = doctest.DocTestParser().get_doctest(re.sub("(?m)^```.*", "", text), {}, TUTORIAL.name, str(TUTORIAL), 0)
@@ -56,6 +72,7 @@ def follow(text, checker, jobs_before=0):
     fit = sm.Logit(rows.Status == "bad", model.preprocess(rows).assign(one=1)).fit(tol=1e-13, disp=False)
     assert_allclose(model.summary()[["coefficient", "std_error"]].T, [fit.params, fit.bse], rtol=1e-9)
     assert_ranks(session.globs["validation"], rows.Status == "bad", model.decision_function(rows))
+    assert_reviewed(session.globs, rows.assign(bad=rows.Status == "bad", risk=model.predict_proba(rows)[:, 1]))
     return jobs
 
 
@@ -67,6 +84,7 @@ def test_the_tutorial(checkout):
 
     Path("month").mkdir()
     month = EXAMPLE["resampled"]("credit_data", 2000, seed=2).rename(lambda key: key + 1_000_000)
+    month = EXAMPLE["dated"](month, "2025-04-01", "2025-04-30")
     month.drop(columns=["Assets", "Debt"]).to_csv("month/credit_data.csv", index_label="key")
     shell("bin/larkspur cluster publish --append --dir run lender-14 month")
     follow(text, OtherFigures(), jobs)
