@@ -1,6 +1,6 @@
 # Where the time goes, now that the burst ends
 
-Component: benchmark. Status: record.
+Component: benchmark. Status: superseded by [7940](7940-where-the-time-goes.md).
 
 **The question.** With prepared columns, shared tables, one table for all of a job's runs and certified groups, does the tape's burst end at sites that admit only approved scripts, and what limits it?
 

@@ -37,8 +37,9 @@
 - [5006](5006-where-the-time-goes.md) Where the time goes *(superseded by [6002](6002-where-the-time-goes.md))*
 - [5602](5602-what-the-benchmarks-analysts-leave-out.md) What the benchmark's analysts leave out under approvals
 - [6000](6000-a-harder-yardstick.md) A harder yardstick, and each job's own caps
-- [6002](6002-where-the-time-goes.md) Where the time goes, now that the burst ends *(record)*
+- [6002](6002-where-the-time-goes.md) Where the time goes, now that the burst ends *(superseded by [7940](7940-where-the-time-goes.md))*
 - [7302](7302-where-a-lenders-time-goes.md) Where a lender's time goes *(record)*
+- [7940](7940-where-the-time-goes.md) Where the time goes *(record)*
 
 ## The language (`language`)
 
