@@ -255,6 +255,7 @@
 - [7201](7201-one-sum-for-all-runs.md) One sum for all of a job's runs
 - [7202](7202-why-a-solver-made-hundreds-of-passes.md) Why a solver made hundreds of passes, and why one repeated its trips
 - [7300](7300-runs-are-compared-by-place.md) The runs' aggregates are compared by their place in the script
+- [7802](7802-E50-a-tie-of-zero-eigenvalues.md) E50: a tie of zero eigenvalues passes by luck
 
 ## A site's scan and its kernels (`scan`)
 
@@ -1030,6 +1031,7 @@
 - [3604](3604-the-checkers-gaps-around-a-restore.md) The checker's gaps around a restore and a removal
 - [3900](3900-a-hang-of-the-api-tests-that-did-not-repeat.md) A hang of the API's tests that did not repeat
 - [3909](3909-three-scenarios-on-three-seeds-were-not-run.md) Three scenarios on three seeds were not run
+- [7803](7803-less-compiling-in-tests.md) Less compiling saves the tests little *(record)*
 - [7920](7920-a-second-reading-of-tests-and-sums.md) A second reading of the changed tests, and of sums that are no longer taken *(record)*
 - [7950](7950-honest-work-after-the-new-rules.md) 7950: Does honest work still pass? *(record)*
 - [7961](7961-the-privacy-pages-for-an-outsider.md) 7961: The privacy pages, for an outsider *(record)*

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
+import org.larkspur.testing.KnownIssue;
 
 /** Scripts in which rounding picks one of a few answers, so that one or two perturbed runs often agree by luck. */
 class LuckyAgreementTest {
@@ -139,6 +140,21 @@ class LuckyAgreementTest {
                         .flatMap(fragment -> fragment.cohort().filters().stream())
                         .distinct())
                 .hasSize(1);
+    }
+
+    @Test
+    @KnownIssue(
+            value = "E50: the perturbed runs can all break a tie of eigenvalues alike",
+            symptom = "tied eigenvectors")
+    void anEigenvectorOfTwoEmptyLevelsIsRefused() {
+        assertThat(IntStream.rangeClosed(1, 10)
+                        .mapToLong(more -> returned(
+                                "counts = rbind(sum(x > 0) + %d, 0, 0, sum(x < 0)); [values, vectors] = eigen(diag(counts));"
+                                                .formatted(more)
+                                        + "B = vectors[, 1] * mean(x + 1)"))
+                        .sum())
+                .as("tied eigenvectors")
+                .isZero();
     }
 
     @Test
