@@ -27,6 +27,7 @@ Each is `bin/larkspur bench --rows N --seed S`, on a quiet AMD EPYC of 32 virtua
 | Most passes of a job | 22 | 25 | 30 | 31 |
 | Busy cores in the last four tenths of the time | 29, 30, 22, 9 | 22, 17, 9, 3 | 26, 20, 14, 4 | 22, 16, 10, 4 |
 
+- **A fifth run gave no figures.** Seed 94204, at 420,000 rows on `46e00e1b`, was stopped for lack of time about 230 s into its burst, before any answer was checked. The largest lender had used 581 CPU seconds.
 - **One pair is not the three that a comparison needs.** A run takes 8.5 minutes with its set-up, and there was no time for more. The two runs of new code agree within 4% in p99 and CPU.
 - **The gain is less than [6002](6002-where-the-time-goes.md) would suggest.** Its runs took 276 to 302 s, with a profiler and on other seeds, but the old code took 254 s here. The fall from 545 s to 426 s is also across seeds and commits.
 - For seeds 94201 and 94202, the data, the jobs and the pooled batch were prepared beforehand on the same machine, and read with `--skip-pooled`. Every answer was checked. The old engine ran under the new benchmark, so it met the same jobs.
