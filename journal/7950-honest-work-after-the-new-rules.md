@@ -44,10 +44,12 @@ Not made: `monitor` of the spline and of the bureau's model, and `cutoffs` with 
 - **The fit's refusal** spoke of the cohort, in which that lender has some 290 defaults. Its hint now names the segments.
 - **`mortgage` and `rent`,** with 48% and 39% of the loans, became one bin. The smallest lender has 28 and 6 loans of two rare levels. Pooling those before publishing, as the manual advises, was not tried.
 
-## The tutorial's ending, which did not pass
+## The tutorial's ending, which did not pass at first
 
 8a49e88eb gave the tutorial's million rows drawn dates, and added a second analyst's validation, a cut-off and three months of monitoring. Its figures were written before any run.
 The whole test never ended, so we ran that section alone on the test's cluster. `share` and `validate` passed, and the cut-off at 0.4 was within its stated errors of pandas'.
 
 `monitor` gave the right rows, default rates of 0.28 and every index. But **`predicted_rate` was NaN with an empty `reason`,** and the AUC was 0.807, within 0.71 to 0.90, where the whole book has 0.838.
 The smallest lender has some 1,700 loans a month. Our guess is that the sites refuse a sum of the score, since a bin of `Home` has about ten of those. The section was taken out again. Nobody has run it after an append.
+
+It came back afterwards, showing only the rows, the index and the default rate, and saying what the smallest lender costs. A missing predicted rate now has a reason. After the test's append January's rate is given, which was not explained.

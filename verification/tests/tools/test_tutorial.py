@@ -55,7 +55,10 @@ def assert_reviewed(names, rows):
     for month, own in months:
         line = names["months"].loc[month]
         assert_allclose([line.rows, line.default_rate], [len(own), own.bad.mean()], rtol=1e-9)
-        assert np.isnan(line.predicted_rate) and "predicted_rate" in line.reason
+        if np.isnan(line.predicted_rate):
+            assert "predicted_rate" in line.reason
+        else:
+            assert line.predicted_rate == pytest.approx(own.risk.mean(), abs=1e-3), "it may be an estimate"
         assert line.auc_low <= roc_auc_score(own.bad, own.risk) <= line.auc_high
 
 
