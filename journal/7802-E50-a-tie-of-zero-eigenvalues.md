@@ -1,6 +1,6 @@
 # E50: a tie of zero eigenvalues passes by luck
 
-Component: accuracy. Status: current.
+Component: accuracy. Status: superseded in part by [8800](8800-tied-vectors-are-turned.md).
 
 Two fresh runs of the fuzzer, of 5,000 scripts each, were made on `46e00e1b`. They refused 56 of 4,041 and 51 of 3,926 stable scripts, from the seeds 21,430,000 and 22,540,000. One answer was wrong, at seed 22,541,088, and is wrong at `290d2177` too.
 

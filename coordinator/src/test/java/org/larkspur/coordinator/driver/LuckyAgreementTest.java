@@ -10,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
-import org.larkspur.testing.KnownIssue;
 
 /** Scripts in which rounding picks one of a few answers, so that one or two perturbed runs often agree by luck. */
 class LuckyAgreementTest {
@@ -142,19 +141,36 @@ class LuckyAgreementTest {
                 .hasSize(1);
     }
 
-    @Test
-    @KnownIssue(
-            value = "E50: the perturbed runs can all break a tie of eigenvalues alike",
-            symptom = "tied eigenvectors")
-    void anEigenvectorOfTwoEmptyLevelsIsRefused() {
+    /** No cell joins the tied vectors, so a disturbed input only puts them in some order. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[L, V] = eigen(diag(rbind(n, 0, 0, sum(x < 0)))); v = V[, 1]",
+                "[L, V] = eigen(diag(rbind(n, 7, 7, 1))); v = V[, 2]",
+                "[L, V] = eigen(diag(rbind(n, 1, n))); v = V[, 3]",
+                "[L, V] = eigen(matrix('2 1 0 0 1 2 0 0 0 0 2 1 0 0 1 2', 4, 4) * n); v = V[, 4]",
+                "[U, S, V] = svd(diag(rbind(n, -n, 1))); v = V[, 1]",
+                "[U, S, V] = svd(matrix('0 1 1 0 0 0', 3, 2) * n); v = U[, 1]"
+            })
+    void aVectorOfATiedValueIsRefused(String decomposition) {
         assertThat(IntStream.rangeClosed(1, 10)
-                        .mapToLong(more -> returned(
-                                "counts = rbind(sum(x > 0) + %d, 0, 0, sum(x < 0)); [values, vectors] = eigen(diag(counts));"
-                                                .formatted(more)
-                                        + "B = vectors[, 1] * mean(x + 1)"))
+                        .mapToLong(more ->
+                                returned("n = sum(x > 0) + %d; %s; B = v * mean(x + 1)".formatted(more, decomposition)))
                         .sum())
-                .as("tied eigenvectors")
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[L, V] = eigen(G); B = V[, 3:5]",
+                "[L, V] = eigen(G); B = V[, 1:2] %*% t(V[, 1:2])",
+                "[L, V] = eigen(G + diag(matrix(1, 5, 1))); B = V %*% diag(1 / sqrt(L)) %*% t(V)",
+                "[U, S, V] = svd(G + diag(matrix(1, 5, 1))); B = V %*% solve(S, t(U))"
+            })
+    void whatATieLeavesCertainIsReturned(String script) {
+        assertThat(returned("Z = cbind(X * t(seq(1, 3)), 0 * x, 0 * x); G = t(Z) %*% Z / nrow(Z); " + script))
+                .isEqualTo(TABLES);
     }
 
     @Test

@@ -25,7 +25,13 @@ public final class Spectra {
     public record Eigen(Matrix values, Matrix vectors) {}
 
     /** @param values a diagonal matrix, descending */
-    public record Singular(Matrix left, Matrix values, Matrix right) {}
+    public record Singular(Matrix left, Matrix values, Matrix right) {
+        public double[] descending() {
+            return IntStream.range(0, values.rows())
+                    .mapToDouble(i -> values.get(i, i))
+                    .toArray();
+        }
+    }
 
     public static Eigen eigen(Matrix square) {
         Matrix symmetric = Decomposable.symmetric(square)
