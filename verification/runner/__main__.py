@@ -2,12 +2,12 @@
 
 A name is a suite, `all`, or a task as a run prints it, such as core/small or java/site/store.
 
-With no name, these three suites run:
+With no name, the quick tests run: each Java task that takes under a minute of one core, and core/small.
+
+The suites:
   java       formatting, Error Prone and each module's tests
   core       the API, the examples, refusals and deployment, on whole clusters
   accuracy   numerically hard jobs and random scripts, against NumPy
-
-The others:
   lint       ruff and mypy
   tools      the Python client and its estimators, the console in Chromium, and the tutorial
   modellers  scripts in many styles, against their pooled runs
@@ -55,7 +55,8 @@ def main(args: list[str]) -> int:
         print(f"Recorded the times of {durations.record(report.TASKS)} tasks.")
         return 0
 
-    wanted = [each for name in names or suites.DEFAULT for each in (suites.names() if name == "all" else [name])]
+    wanted = [each for name in names for each in (suites.names() if name == "all" else [name])]
+    wanted = wanted or suites.quick(Durations.recorded())
     if unknown := [name for name in wanted if name.partition("/")[0] not in suites.names()]:
         print(f"There is no suite '{unknown[0]}'. Try bin/test --list.", file=sys.stderr)
         return 2
@@ -66,7 +67,8 @@ def main(args: list[str]) -> int:
     tasks = suites.first_tasks(wanted, len(machine.cores), sizes, options)
     if own.tests:
         return _print_tests(Queue(machine, [task for task in tasks if task.name != "build"], Durations()))
-    print(f"Running {' '.join(wanted)} on {len(machine.cores)} cores and {machine.gib:.0f} GiB.")
+    what = " ".join(wanted) if names else "the quick tests (`bin/test all` runs every suite)"
+    print(f"Running {what} on {len(machine.cores)} cores and {machine.gib:.0f} GiB.")
     return _run(Queue(machine, tasks, Durations.recorded()), wanted)
 
 

@@ -28,6 +28,10 @@ class Durations:
     def seconds(self, task: Task) -> float:
         return float(self.rows[task.name]["seconds"]) if task.name in self.rows else UNKNOWN_SECONDS
 
+    def cpu_seconds(self, task: Task) -> float:
+        """Zero for a task that was never timed."""
+        return float(row["seconds"]) * float(row["cores"]) if (row := self.rows.get(task.name)) else 0
+
     def sized(self, task: Task) -> Task:
         """A pinned task keeps what it states, since it needs cores to spare."""
         if task.needs.pinned or not (row := self.rows.get(task.name)):

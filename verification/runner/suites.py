@@ -3,9 +3,12 @@
 import sys
 
 from . import java, pytests
+from .durations import Durations
 from .task import ROOT, Needs, Task, is_within
 
-DEFAULT = ["java", "core", "accuracy"]
+# Two cores have time for the Java tasks that cost less than this, and for one small cluster.
+QUICK_CPU_SECONDS = 60
+QUICK_ON_A_CLUSTER = "core/small"
 
 # Most of a scenario is waiting out the real 30 s and 120 s. A small machine has time for the first few.
 SCENARIOS = ["lender-outage", "coordinator-disks", "site-paused"]
@@ -18,6 +21,12 @@ CROWD_NEEDS = Needs(6, 13, pinned=True)
 
 def names() -> list[str]:
     return ["lint", "java", *pytests.suites(), "faults", "demo"]
+
+
+def quick(durations: Durations) -> list[str]:
+    """The tasks that run when none is named. A new task is among them until it has been timed."""
+    cheap = [task.name for task in java.tasks() if durations.cpu_seconds(task) < QUICK_CPU_SECONDS]
+    return [*cheap, QUICK_ON_A_CLUSTER]
 
 
 def left_out(wanted: list[str], cores: int) -> list[str]:
