@@ -965,6 +965,7 @@
 - [3902](3902-M11-doctor-passed-checks-that-it-had-not-made.md) M11: `doctor` passed checks that it had not made
 - [3907](3907-M13-an-upgrade-step-left-a-revoked-key-in.md) M13: An upgrade step left a revoked key in
 - [4254](4254-M24-doctor-passed-beside-a-refused-leader.md) M24: `doctor` passed at the followers of a leader that served nothing
+- [8802](8802-an-old-client-on-new-sites.md) The client and policy of 0.3.0, on a new cluster *(record)*
 
 ## Tests and reviews (`testing`)
 
@@ -1042,3 +1043,4 @@
 - [7965](7965-internals-in-plain-words.md) The pages on internals and fault tests, in plain words *(record)*
 - [7966](7966-a-first-reading-of-the-manual.md) 7966: A first reading of the manual, by a modeller and a data owner *(record)*
 - [7967](7967-what-the-shorter-manual-lost.md) 7967: What the shorter manual lost *(record)*
+- [8801](8801-the-quick-tests.md) The quick tests
