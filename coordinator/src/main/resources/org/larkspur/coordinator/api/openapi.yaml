@@ -417,8 +417,8 @@ components:
                 additionalProperties: {type: [number, boolean, string], maxLength: 8192}
               request_id:
                 description: >-
-                  If you have used it before you get that job again, with its own tolerance and plan. If the script or
-                  its arguments differ you get 409 and `REQUEST_ID_REUSED`.
+                  If you have used it before you get that job again. If another field differs
+                  you get 409 and `REQUEST_ID_REUSED`.
                 type: [string, "null"]
                 minLength: 1
                 maxLength: 256
