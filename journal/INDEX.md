@@ -40,6 +40,7 @@
 - [6002](6002-where-the-time-goes.md) Where the time goes, now that the burst ends *(superseded by [7940](7940-where-the-time-goes.md))*
 - [7302](7302-where-a-lenders-time-goes.md) Where a lender's time goes *(record)*
 - [7940](7940-where-the-time-goes.md) Where the time goes *(record)*
+- [8803](8803-one-lender-of-16-threads.md) One lender of 16 threads, which reads from its disk *(record)*
 
 ## The language (`language`)
 
