@@ -77,8 +77,16 @@ def typed_text(cell: Any) -> str:
     if isinstance(cell, bool | np.bool_):
         return str(cell).lower()
     if isinstance(cell, datetime) and cell.tzinfo:
-        return str(cell.astimezone(UTC).replace(tzinfo=None))
+        cell = cell.astimezone(UTC).replace(tzinfo=None)
+    if isinstance(cell, datetime | time):
+        return _with_fraction(cell, str(cell))
     return repr(float(cell)) if isinstance(cell, SupportsFloat) else str(cell)
+
+
+def _with_fraction(moment: datetime | time, text: str) -> str:
+    """As DuckDB writes it, with no zeros at the end. The fraction of a second is the text's, since Python keeps no nanoseconds."""
+    fraction = re.search("[.,]([0-9]+)", text)
+    return f"{str(moment).partition('.')[0]}.{fraction[1].rstrip('0') if fraction else ''}".removesuffix(".")
 
 
 def _typed_texts(level: str) -> list[str]:
@@ -86,8 +94,8 @@ def _typed_texts(level: str) -> list[str]:
     with suppress(ValueError):
         if re.match("[0-9]{4}[-/][0-9]{2}[-/][0-9]{2}", level):
             moment = typed_text(datetime.fromisoformat(level.replace("/", "-")))
-            return [moment, moment.removesuffix(" 00:00:00")]
-        if re.fullmatch("[0-9]{1,2}:[0-9]{2}(:[0-9]{2})?", level):
-            return [str(time.fromisoformat(level if level[2] == ":" else f"0{level}"))]
+            return [moment, moment.removesuffix(" 00:00:00"), _with_fraction(datetime.fromisoformat(moment), level)]
+        if re.fullmatch(r"[0-9]{1,2}:[0-9]{2}(:[0-9]{2}(\.[0-9]+)?)?", level):
+            return [typed_text(time.fromisoformat(level if level[2] == ":" else f"0{level}"))]
         texts += [repr(float(level)), repr(float(level)).removesuffix(".0")]
     return texts

@@ -1,5 +1,7 @@
 """An exported query gives the model's own scores, in both engines."""
 
+from datetime import time
+
 import larkspur
 import numpy as np
 import pandas as pd
@@ -106,6 +108,30 @@ def test_a_model_of_hundreds_of_columns(tmp_path):
     with running_cluster(tmp_path / "run", tmp_path / "data", rtt_ms=0) as cluster:
         model = Ridge(client=larkspur.connect(cluster.folder)).fit("loans", "x0", list(rows.columns[1:]))
     assert_scores(model, rows[:20].rename_axis("key").reset_index(), ["sqlite"])
+
+
+@pytest.mark.parametrize(
+    "levels, kind",
+    [
+        ([f"2024-01-01T10:00:{second}" for second in ("00.123", "01.500", "10.000", "20")], "TIMESTAMP"),
+        ([f"2024-01-01 10:00:{second}" for second in ("00.123456789", "01.5", "10.000000100", "20")], "TIMESTAMP_NS"),
+        ([f"10:00:{second}" for second in ("00.123", "01.500", "10.000", "20")], "TIME"),
+    ],
+)
+def test_levels_that_are_times_with_fractions_of_a_second(client, tmp_path, levels, kind):
+    """The model is fitted on other levels, which are then renamed in its file."""
+    Ridge(client=client).fit("loans", "n", ["zip"]).save(tmp_path / "zip.json")
+    text = (tmp_path / "zip.json").read_text()
+    for old, new in zip(["7", "x1", "x2", "x3"], levels, strict=True):
+        text = text.replace(f'"{old}"', f'"{new}"')
+    (tmp_path / "times.json").write_text(text)
+    model, rows = larkspur.load(tmp_path / "times.json"), pd.DataFrame({"key": range(4), "zip": levels})
+    expected = model.predict(rows)
+    assert len(set(expected)) == len(levels)
+    found = queried("duckdb", model.to_sql(TABLE, dialect="duckdb", keep="key"), rows, {"zip": kind}).sort_values("key")
+    assert_allclose(found.prediction, expected, rtol=1e-10)
+    typed = [time.fromisoformat(level) if kind == "TIME" else pd.Timestamp(level) for level in levels]
+    assert_allclose(model.predict(rows.assign(zip=typed)), expected, rtol=1e-10)
 
 
 def test_every_operator_of_a_derived_column(client):
