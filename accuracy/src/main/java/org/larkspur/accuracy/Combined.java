@@ -4,8 +4,11 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.larkspur.accuracy.tables.SpannedTable;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.Rounding;
 import org.larkspur.planner.Reply;
 
@@ -24,6 +27,7 @@ public sealed interface Combined {
             case Exact _ -> 0;
             case Summed summed ->
                 (summed.magnitudesIfRepeated.isPresent() ? 3L : 2L) * Double.BYTES * summed.total.magnitudes().length;
+            case Spanned spanned -> 2L * Double.BYTES * spanned.total.magnitudes().length;
             // As a rule it has a copy for each of two perturbed runs.
             case Tabled tabled -> 4L * Double.BYTES * tabled.total.magnitudes().length;
         };
@@ -59,6 +63,20 @@ public sealed interface Combined {
         @Override
         public Reply perturbed(Rounding rounding) {
             return new Reply.Value(total.disturbed(rounding), total.balances());
+        }
+    }
+
+    /** A product with X'X that follows from earlier ones, and so has their errors too. */
+    record Spanned(Total total, SpannedTable table, Matrix factor) implements Combined {
+        @Override
+        public Reply reply() {
+            return new Reply.Value(total.sum());
+        }
+
+        @Override
+        public Reply perturbed(Rounding rounding) {
+            Rounding ofRun = rounding instanceof Noise noise ? new Noise(noise.draw(), noise.amplified()) : rounding;
+            return new Reply.Value(Cellwise.zip(BinaryOp.ADD, total.disturbed(rounding), table.errorOf(factor, ofRun)));
         }
     }
 

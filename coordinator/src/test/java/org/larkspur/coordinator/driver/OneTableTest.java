@@ -21,7 +21,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 
-/** All the runs of a job use one X'X at each site, and a solver that needs the sites asks them once in each iteration. */
+/** All the runs of a job use one X'X at each site, and a solver that needs the sites asks them at most once in each iteration. */
 class OneTableTest {
     private static final int COLUMNS = 24;
     private static final int RUNS_OF_A_SOLVER = 5;
@@ -74,14 +74,15 @@ class OneTableTest {
 
     @ParameterizedTest
     @ValueSource(strings = {USUAL, CARRIED})
-    void itAsksTheSitesOnceInEachIterationForAllItsRuns(String step) throws InterruptedException {
+    void itAsksTheSitesAtMostOnceInEachIterationForAllItsRuns(String step) throws InterruptedException {
         String script = solver(withRareColumns("X = log(1 + known)"), step);
         double turns = scripts.pooled(script + "; B = as.matrix(i)").get(0, 0);
 
         assertRight(script);
 
-        assertThat((double) consortium.roundTrips).isBetween(turns, turns + TRIPS_BESIDE_THE_LOOP);
-        assertThat((double) received(Fragment.KeptGramProduct.class).count()).isLessThan(consortium.roundTrips);
+        assertThat((double) consortium.roundTrips).isLessThan(turns);
+        assertThat(consortium.roundTrips - received(Fragment.KeptGramProduct.class).count())
+                .isBetween(1L, (long) TRIPS_BESIDE_THE_LOOP);
         assertThat(received(Fragment.KeptGramProduct.class)
                         .mapToInt(Fragment::resultCols)
                         .max())
