@@ -107,27 +107,21 @@ class SpannedProductsTest {
 
     /** The first vectors barely span the rare columns, so a later product has lost digits that the sites would give. */
     @ParameterizedTest
-    @ValueSource(doubles = {1e-2, 1e-3, 3e-4})
-    void theErrorsThatTheSpanMagnifiesCount(double kept) throws InterruptedException {
+    @ValueSource(doubles = {0.1, 0.06})
+    void theErrorsThatTheSpanMagnifiesCount(double spread) throws InterruptedException {
         String script = """
-                X = (A - colMeans(A)) / colSds(A); k = seq(1, 48); total = 0
+                X = (A - colMeans(A)) / colSds(A); k = seq(1, 48); B = 0
                 for (i in 1:60) {
-                  p = ifelse(k > 36, 0.3 * sin(i) + 0.01 * sin(k ^ 2 * i), sin(k ^ 2 * i))
-                  if (i == 60) { p = cos(k ^ 2) }
-                  q = t(X) %*% (X %*% (p + 1e-30 * total)); total = total + sum(q)
+                  p = sin(k ^ 2 * i) * ifelse(k > 36 & i < 60, SPREAD, 1)
+                  B = t(X) %*% (X %*% (p + 1e-30 * B))
                 }
-                B = q[37:48, ]
-                """;
-        String nearly = Arrays.toString(Arrays.stream(scripts.pooled(script).values())
-                        .map(cell -> cell * (1 - kept))
-                        .toArray())
-                .replaceAll("[\\[\\],]", "");
-        script += "B = B - matrix('" + nearly + "', 12, 1)";
+                """.replace("SPREAD", "" + spread);
 
         JobResult.Output output =
                 scripts.result(script, Scripts.STEPPED).outputs().getFirst();
 
-        assertThat(RelativeError.of(scripts.pooled(script), output.value())).isLessThan(output.estimatedError());
+        assertThat(consortium.roundTrips).isLessThan(60);
+        assertThat(RelativeError.of(scripts.pooled(script), output.value())).isLessThan(output.estimatedError() / 30);
     }
 
     private static String solver(String design, String step) {
