@@ -53,7 +53,9 @@ final class SpannedProducts implements ReplySource {
         private Optional<SpannedTable> table = Optional.empty();
 
         long cells() {
-            return span.map(ProductSpan::cells).or(() -> table.map(SpannedTable::cells)).orElse(0L);
+            return span.map(ProductSpan::cells)
+                    .or(() -> table.map(SpannedTable::cells))
+                    .orElse(0L);
         }
     }
 
@@ -113,7 +115,8 @@ final class SpannedProducts implements ReplySource {
                     && askedOfSites.add(question.lineage())
                     && reply instanceof Combined.Summed summed
                     && taught.add(solver)) {
-                solver.table = solver.span.get().add(product.factor(), summed.total().sum());
+                solver.table =
+                        solver.span.get().add(product.factor(), summed.total().sum());
             }
         });
     }
@@ -138,8 +141,8 @@ final class SpannedProducts implements ReplySource {
         Combined.Tabled reply = table.reply;
         double[] sizes = reply.total().magnitudes().clone();
         reply.total().balances().ifPresent(more -> Arrays.setAll(sizes, i -> Math.max(sizes[i], more.values()[i])));
-        MomentTable moments =
-                new MomentTable(reply.leftPivot(), reply.rightPivot(), reply.total().sum());
+        MomentTable moments = new MomentTable(
+                reply.leftPivot(), reply.rightPivot(), reply.total().sum());
         return ReleasedCells.of(product, table.asked, moments, sizes);
     }
 

@@ -76,9 +76,7 @@ public record ReleasedCells(Matrix cells, Matrix sizes, int[] lacking) {
         double[] distances = Arrays.stream(offsets).map(Math::abs).toArray();
         boolean inRange = table.isPlainlyInRange();
         Matrix cells = moved(
-                (j, k) -> inRange || !table.isOutOfRange(j, k) ? table.cells().get(j, k) : Double.NaN,
-                places,
-                offsets);
+                (j, k) -> inRange || !table.isOutOfRange(j, k) ? table.cells().get(j, k) : Double.NaN, places, offsets);
         Matrix sizes = moved(
                 (j, k) -> Math.max(Math.abs(table.cells().get(j, k)), magnitudes[j * (ones + 1) + k]),
                 places,

@@ -64,7 +64,9 @@ public final class SpannedTable {
             reaches[lacking[s]] = REACH_OF_A_PIVOT * norms[lacking[s]];
         }
         this.sizesOfRows = Cellwise.tabulate(
-                rows.rows(), rows.cols(), (s, j) -> Math.max(Math.abs(rows.get(s, j)), reaches[lacking[s]] * reaches[j]));
+                rows.rows(),
+                rows.cols(),
+                (s, j) -> Math.max(Math.abs(rows.get(s, j)), reaches[lacking[s]] * reaches[j]));
         Matrix squares = times(squared(factors), squared(released.sizes()), squared(sizesOfRows));
         this.sizesOfProducts = Cellwise.tabulate(
                 products.rows(),
@@ -79,9 +81,12 @@ public final class SpannedTable {
     /** Both have a row for each product. Empty unless the factors span the lacking columns. */
     static Optional<SpannedTable> of(ReleasedCells released, Matrix factors, Matrix products) {
         Matrix part = columnsOf(factors, released.lacking());
-        Matrix units = Cellwise.tabulate(1, part.cols(), (_, s) -> IntStream.range(0, part.rows())
-                .mapToDouble(t -> Math.abs(part.get(t, s)))
-                .sum());
+        Matrix units = Cellwise.tabulate(
+                1,
+                part.cols(),
+                (_, s) -> IntStream.range(0, part.rows())
+                        .mapToDouble(t -> Math.abs(part.get(t, s)))
+                        .sum());
         if (units.hasCell(0)) {
             return Optional.empty();
         }
@@ -121,8 +126,9 @@ public final class SpannedTable {
     /** Whether that rounding moves no cell by more than this share of its two columns' norms. */
     boolean isPreciseUnder(Rounding trial, double share) {
         Matrix moved = errorsUnder(trial);
-        return IntStream.range(0, lacking.length).allMatch(s -> IntStream.range(0, norms.length)
-                .allMatch(j -> Math.abs(moved.get(s, j)) <= share * norms[lacking[s]] * norms[j]));
+        return IntStream.range(0, lacking.length)
+                .allMatch(s -> IntStream.range(0, norms.length)
+                        .allMatch(j -> Math.abs(moved.get(s, j)) <= share * norms[lacking[s]] * norms[j]));
     }
 
     boolean foretells(Matrix factor, Matrix product, double share) {
@@ -145,7 +151,8 @@ public final class SpannedTable {
         }
         Matrix row = factor.transpose();
         Matrix cells = times(row, released.cells(), rows).transpose();
-        Matrix sizes = times(Cellwise.map(UnaryOp.ABS, row), released.sizes(), sizesOfRows).transpose();
+        Matrix sizes = times(Cellwise.map(UnaryOp.ABS, row), released.sizes(), sizesOfRows)
+                .transpose();
         return inNorms(sizes) <= MOST_CANCELLATION * inNorms(cells) && SafeRange.containsAll(cells)
                 ? Optional.of(new Product(cells, sizes))
                 : Optional.empty();
@@ -162,8 +169,8 @@ public final class SpannedTable {
                 _ -> rowsFrom(Cellwise.tabulate(
                         products.rows(),
                         products.cols(),
-                        (t, j) -> rounding.disturb(products.get(t, j), sizesOfProducts.get(t, j))
-                                - products.get(t, j))));
+                        (t, j) ->
+                                rounding.disturb(products.get(t, j), sizesOfProducts.get(t, j)) - products.get(t, j))));
     }
 
     public long cells() {
@@ -184,7 +191,9 @@ public final class SpannedTable {
 
     /** Each row of the vectors times the symmetric matrix that has those rows, and zeros between its other columns. */
     private Matrix withLacking(Matrix vectors, Matrix lackingRows) {
-        double[] cells = Products.times(columnsOf(vectors, lacking), lackingRows).values().clone();
+        double[] cells = Products.times(columnsOf(vectors, lacking), lackingRows)
+                .values()
+                .clone();
         Matrix whole = Products.times(lackingRows, vectors.transpose());
         for (int t = 0; t < vectors.rows(); t++) {
             for (int s = 0; s < lacking.length; s++) {

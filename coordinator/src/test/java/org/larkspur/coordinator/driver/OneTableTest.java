@@ -81,7 +81,8 @@ class OneTableTest {
         assertRight(script);
 
         assertThat((double) consortium.roundTrips).isLessThan(turns);
-        assertThat(consortium.roundTrips - received(Fragment.KeptGramProduct.class).count())
+        assertThat(consortium.roundTrips
+                        - received(Fragment.KeptGramProduct.class).count())
                 .isBetween(1L, (long) TRIPS_BESIDE_THE_LOOP);
         assertThat(received(Fragment.KeptGramProduct.class)
                         .mapToInt(Fragment::resultCols)
