@@ -256,6 +256,7 @@
 - [7202](7202-why-a-solver-made-hundreds-of-passes.md) Why a solver made hundreds of passes, and why one repeated its trips
 - [7300](7300-runs-are-compared-by-place.md) The runs' aggregates are compared by their place in the script
 - [7802](7802-E50-a-tie-of-zero-eigenvalues.md) E50: a tie of zero eigenvalues passes by luck *(superseded in part by [8800](8800-tied-vectors-are-turned.md))*
+- [8200](8200-products-from-the-span.md) A solver's products follow from its first few
 - [8800](8800-tied-vectors-are-turned.md) E50: tied vectors are turned
 
 ## A site's scan and its kernels (`scan`)
