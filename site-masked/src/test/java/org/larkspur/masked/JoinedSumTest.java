@@ -195,6 +195,43 @@ class JoinedSumTest {
         assertThat(again.refusals()).as("its last ticket").containsExactly(Refusal.PEER_LOST, Refusal.PEER_LOST);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0", "1e-9"})
+    void weightsThatLeaveAFewRowsGetNoTicketsForAHessian(double ofTheRest) throws IOException {
+        weight = LOANS.select(3).zip(BinaryOp.LESS, RowExpr.constant(5)).zip(BinaryOp.ADD, RowExpr.constant(ofTheRest));
+
+        assertThat(stream().refusals()).isNotEmpty();
+        assertThat(maskedLines()).isZero();
+    }
+
+    /** At coefficients of zero every slope is a quarter. */
+    @Test
+    @KnownIssue(value = "J7: a Hessian is judged only as its gradient", symptom = "one row's amount")
+    void aHessianIsRefusedIfAFlagAndAnAmountShareOneRow() throws IOException {
+        int shared = IntStream.range(0, rows)
+                .filter(row -> x.get(row, 1) == 1)
+                .findFirst()
+                .orElseThrow();
+        Matrix usual = z;
+        z = Cellwise.tabulate(z.rows(), 4, (row, col) -> {
+            int own = row - FIRST_ROW;
+            return col == 0 && own >= 0 && own < rows && own != shared && x.get(own, 1) == 1 ? 0 : usual.get(row, col);
+        });
+        partner.close();
+        root = Files.createDirectory(root.resolve("apart"));
+        partner = party("partner", z);
+        assertThat(stream().refusals()).isEmpty();
+
+        Try done = ask(
+                Wire.Joined.newBuilder().setTicket(0).setFirstColumn(1).setHessianColumns(1),
+                lenders(new double[5]).fragment(),
+                partners(new double[5]).fragment());
+
+        assertThat(done.refusals().isEmpty() ? 4 * decoded(done)[3] : 0)
+                .as("one row's amount, read from the Hessian")
+                .isNotCloseTo(z.get(FIRST_ROW + shared, 0), within(1e-6));
+    }
+
     /** With twelve blocks, the dealer's supplies for the waves come between those for later sigmoids. */
     @ParameterizedTest
     @CsvSource({"9000, 32", "46000, 16"})
