@@ -70,9 +70,9 @@ record DealerCall(
                 new LogHead(call.getAnchor().getSeq(), call.getAnchor().getHash()));
     }
 
-    /** The heap that grows with the reach or the columns: for supplies that wait to be sent, or for copies of the term. */
+    /** The heap that grows with the blocks or the columns: for masks and supplies that wait to be sent, or for copies of the term. */
     long moreBytes() {
-        return reach.map(wide -> (BlockStream.BLOCKS_AHEAD + 4L)
+        return reach.map(wide -> (BlockStream.BLOCKS_AHEAD + 6L)
                         * PassSupplier.bytes(
                                 pass.orElseThrow(), pass.orElseThrow().blockRows(), wide))
                 .orElse(4L * cols * TicketMasks.TICKETS * RingMatrix.CELL_BYTES);

@@ -18,6 +18,7 @@ import org.larkspur.kernels.ring.SharedSigmoid;
 import org.larkspur.kernels.ring.SharedWeighing;
 import org.larkspur.kernels.ring.SigmoidSupplies;
 import org.larkspur.protocol.masked.CpuThrottle;
+import org.larkspur.protocol.masked.MaskedProductShape;
 import org.larkspur.protocol.masked.PassShape;
 import org.larkspur.protocol.masked.TicketMasks;
 
@@ -27,7 +28,7 @@ import org.larkspur.protocol.masked.TicketMasks;
  * blocks, and is answered {@link #LAG} turns later.
  */
 final class SigmoidPipeline {
-    /** So many messages are on their way: 1.6 MB each way, which fills 300 Mbps at a round trip of 80 ms. */
+    /** So many messages are on their way. With blocks of 4,096 rows they fill 300 Mbps at a round trip of 80 ms. */
     private static final int LAG = 3;
 
     /** A block's ending comes just after the supplies for the sigmoids of the block so many later. */
@@ -41,8 +42,7 @@ final class SigmoidPipeline {
 
     private static final int SWAPS_OF_A_SIGMOID = 3;
 
-    /** A table's block, and one block's widest supplies as they come and as they are used. */
-    private static final long FIXED_BYTES = 6 << 20;
+    private static final long BYTES_OF_A_TABLES_BLOCK = (long) MaskedProductShape.BLOCK_CELLS * RingMatrix.CELL_BYTES;
 
     /** A block's message in one swap has so many cells for each row, one under another, in each of its columns. */
     private record Swap(int cellsOfARow, int cols, int cellBytes) {
@@ -144,7 +144,10 @@ final class SigmoidPipeline {
                 + (long) BYTES_OF_A_WEIGHED_CELL
                         * pass.columns()
                         * pass.weighers().size();
-        return FIXED_BYTES + row * Math.min(pass.rows(), (long) LAG * pass.blockRows());
+        // One block's supplies are held as they come and as they are used.
+        return BYTES_OF_A_TABLES_BLOCK
+                + 2L * SigmoidSupplies.bytes(pass.blockRows(), Reach.WIDEST)
+                + row * Math.min(pass.rows(), (long) LAG * pass.blockRows());
     }
 
     void run(ScoreReader scores) throws IOException, InterruptedException {

@@ -36,6 +36,7 @@ final class JoinedPair implements AutoCloseable {
     private final StepAuthor author;
     private final JobId job;
     private final List<SiteId> dealers;
+    private final int blockRows;
     private int brokenTries;
     private int nextTicket = TicketMasks.TICKETS;
     private Wire.Stamp spentUnder = Wire.Stamp.getDefaultInstance();
@@ -47,13 +48,15 @@ final class JoinedPair implements AutoCloseable {
             Pairing pairing,
             StepAuthor author,
             JobId job,
-            List<SiteId> dealers) {
+            List<SiteId> dealers,
+            int blockRows) {
         this.builds = builds;
         this.trips = trips;
         this.pairing = pairing;
         this.author = author;
         this.job = job;
         this.dealers = dealers;
+        this.blockRows = blockRows;
     }
 
     /** The gradient over the lender's rows as that lender's answer, or else the refusal of one of the two sites. */
@@ -121,7 +124,7 @@ final class JoinedPair implements AutoCloseable {
             spentUnder = stamp;
             nextTicket += columnsOf(step);
         }
-        return dealTo(party, joined().mergeFrom(step).setTicket(nextTicket - columnsOf(step)));
+        return dealTo(party, joined().mergeFrom(step).setBlockRows(blockRows).setTicket(nextTicket - columnsOf(step)));
     }
 
     private static Wire.Joined stepOf(JoinedSum sum) {

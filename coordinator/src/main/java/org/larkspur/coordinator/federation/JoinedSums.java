@@ -26,6 +26,7 @@ import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.masked.Pairing;
 import org.larkspur.planner.masked.JoinedSum;
+import org.larkspur.protocol.masked.PassShape;
 
 /** One attempt's joined sums. The lenders work side by side, and each takes the sums of a round trip in turn. */
 final class JoinedSums implements AutoCloseable {
@@ -135,9 +136,11 @@ final class JoinedSums implements AutoCloseable {
 
     private synchronized Map<SiteId, JoinedPair> pairsFor(JoinedSum sum) throws InterruptedException {
         Map<SiteId, JoinedPair> byLender = pairs.computeIfAbsent(sum.columns(), _ -> new LinkedHashMap<>());
-        for (Pairing pairing : Pairing.of(sum.rows(), versions::get, optIns).stream()
+        List<Pairing> pairings = Pairing.of(sum.rows(), versions::get, optIns).stream()
                 .sorted(Comparator.comparingLong(Pairing::rows).reversed())
-                .toList()) {
+                .toList();
+        long rows = pairings.stream().mapToLong(Pairing::rows).sum();
+        for (Pairing pairing : pairings) {
             SiteId lender = pairing.caller().site();
             if (!byLender.containsKey(lender)) {
                 byLender.put(
@@ -148,7 +151,8 @@ final class JoinedSums implements AutoCloseable {
                                 pairing,
                                 author,
                                 attempt.attempt().job(),
-                                sum.dealersOf(lender, optIns)));
+                                sum.dealersOf(lender, optIns),
+                                PassShape.blockRowsFor(pairing.rows(), rows)));
             }
         }
         return new LinkedHashMap<>(byLender);

@@ -12,7 +12,13 @@ import org.larkspur.protocol.Wire;
  */
 public record PassShape(Wire.Joined step, MaskedProductShape sides) {
     /** Half a megabyte each way. */
-    private static final int ROWS_OF_A_BLOCK = 4096;
+    private static final int USUAL_BLOCK_ROWS = 4096;
+
+    private static final int LEAST_BLOCK_ROWS = 1024;
+    private static final int MOST_BLOCK_ROWS = 10_240;
+
+    /** Of one block of every lender. With three such under way, a link of 1 Gbps is full up to a round trip of about 200 ms. */
+    private static final int BLOCK_ROWS_AT_THE_PARTNER = 32_768;
 
     public enum Side {
         LENDER,
@@ -32,10 +38,18 @@ public record PassShape(Wire.Joined step, MaskedProductShape sides) {
         if (!(step.getHarmonics() == 0 || hasWaves)
                 || count < 0
                 || count > LogitHessian.MOST_COLUMNS
+                || step.getBlockRows() > MOST_BLOCK_ROWS
+                || (step.getBlockRows() != 0 && step.getBlockRows() < LEAST_BLOCK_ROWS)
                 || first < 0
                 || first > (first < lenders ? lenders : lenders + sides.hostCols() - 1) - count) {
             throw new IllegalArgumentException("no such pass");
         }
+    }
+
+    /** Each lender gets the share of the partner's link and memory that its rows need, so that all end a pass together. */
+    public static int blockRowsFor(long rows, long rowsOfAllLenders) {
+        return Math.clamp(
+                BLOCK_ROWS_AT_THE_PARTNER * rows / Math.max(1, rowsOfAllLenders), LEAST_BLOCK_ROWS, MOST_BLOCK_ROWS);
     }
 
     /** 0 unless it gives waves. */
@@ -75,7 +89,9 @@ public record PassShape(Wire.Joined step, MaskedProductShape sides) {
 
     /** A block of a wider pass has fewer rows, and so about as many bytes. */
     public int blockRows() {
-        return 2 * ROWS_OF_A_BLOCK / (1 + columns());
+        int plain = step.getBlockRows() == 0 ? USUAL_BLOCK_ROWS : step.getBlockRows();
+        return (int) Math.clamp(
+                rows(), 1, 3 * plain / (2 + columns() * Math.max(1, weighers().size())));
     }
 
     public int blockRowsFrom(long first) {
