@@ -56,7 +56,7 @@ final class JoinedFitting {
             Matrix hessian = Cellwise.tabulate(size, size, (i, j) -> (twice.get(i, j) + twice.get(j, i)) / 2);
             search.assume(hessian);
             double[] rough = first;
-            first = search.descend(rough);
+            first = search.resume();
             putHessian(hessian, distance(twice.values(), hessian.values()) / size, distance(rough, first));
         }
         putCoefficients(first, search.descend(search.near(first)));

@@ -38,6 +38,8 @@ final class LogitSearch {
     private final int size;
     private double[] inverse;
     private int gradients;
+    private double[] point;
+    private double[] gradient;
 
     LogitSearch(Fragment.LogitFit fit, Gradients source) {
         this.source = source;
@@ -68,8 +70,13 @@ final class LogitSearch {
 
     /** @throws LarkspurException if it does not converge */
     double[] descend(double[] from) throws InterruptedException {
-        double[] point = from;
-        double[] gradient = gradientAt(point);
+        point = from;
+        gradient = gradientAt(point);
+        return resume();
+    }
+
+    /** Goes on from the last gradient, of which another curvature may make a longer step. */
+    double[] resume() throws InterruptedException {
         double shortest = Double.POSITIVE_INFINITY;
         int withoutGain = 0;
         while (true) {
@@ -111,17 +118,17 @@ final class LogitSearch {
         }
     }
 
-    private double[] gradientAt(double[] point) throws InterruptedException {
+    private double[] gradientAt(double[] at) throws InterruptedException {
         if (gradients++ == MOST_GRADIENTS) {
             throw new LarkspurException(
                     ErrorCode.NUMERICALLY_UNSTABLE,
                     "the logit on joined columns has not converged in " + MOST_GRADIENTS + " gradients",
                     "Some columns may separate the labels, or nearly repeat others. Leave those out, or add a penalty.");
         }
-        double[] loss = source.at(point);
-        double[] gradient = new double[size];
-        Arrays.setAll(gradient, i -> loss[i] + ridge[i] * point[i]);
-        return gradient;
+        double[] loss = source.at(at);
+        double[] penalized = new double[size];
+        Arrays.setAll(penalized, i -> loss[i] + ridge[i] * at[i]);
+        return penalized;
     }
 
     private double[] times(double[] square, double[] vector) {

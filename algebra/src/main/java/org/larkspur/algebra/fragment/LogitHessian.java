@@ -15,7 +15,7 @@ import org.larkspur.algebra.rows.RowOp;
  */
 public record LogitHessian(LogitGradient gradient, int first, int count) {
     /** So many columns share the sigmoid of one pass. They must lie at one site. */
-    public static final int MOST_COLUMNS = 8;
+    public static final int MOST_COLUMNS = 24;
 
     /** Empty if the fragment is not spelled as by {@link #fragment}. */
     public static Optional<LogitHessian> of(Fragment fragment) {
