@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.MaskedTerms;
@@ -45,6 +46,10 @@ public final class MaskedJoins implements MaskedExchange {
     private final Scheduler.Repetition ticking;
     private final LinkHost linkHost;
     private final List<LinkCalls> linkCalls;
+
+    /** The tries whose own sum the gate has yet to judge. Those scans are no other job's, and need no giving way to. */
+    private final AtomicInteger ownScans = new AtomicInteger();
+
     private volatile boolean closed;
 
     public static final class Provider implements MaskedExchange.Provider {
@@ -57,7 +62,7 @@ public final class MaskedJoins implements MaskedExchange {
     MaskedJoins(Site site, Scheduler scheduler) throws IOException {
         ServedRanges served = new ServedRanges(site.markFolder(), site.store().folder());
         CpuThrottle throttle =
-                new CpuThrottle(site.cores(), () -> site.evaluator().gauges().consumers() > 0);
+                new CpuThrottle(site.cores(), () -> site.evaluator().gauges().consumers() > ownScans.get());
         AwakeClock clock = new AwakeClock(scheduler);
         Optional<DealerService> dealing =
                 site.dealers().contains(site.id()) ? Optional.of(new DealerService(site, throttle)) : Optional.empty();
@@ -140,6 +145,8 @@ public final class MaskedJoins implements MaskedExchange {
     @Override
     public CompletableFuture<AdditiveShare> multiply(
             Wire.Deal deal, Purpose purpose, Work work, CompletableFuture<Verdict> gate, BooleanSupplier wanted) {
+        ownScans.incrementAndGet();
+        var _ = gate.whenComplete((_, _) -> ownScans.decrementAndGet());
         Assignment assignment = Assignment.of(purpose, deal, work);
         Protocol protocol = assignment.protocol();
         long bytes = protocol.bufferBytes() + bytesOfTiles(protocol.roots()) + PeerInput.MOST_BYTES;

@@ -9,13 +9,15 @@ import java.util.function.BooleanSupplier;
  * runs, and a sixteenth of them otherwise, which keeps them moving.
  */
 public final class CpuThrottle {
-    private static final int REST_PER_WORK = 15;
+    private static final int CORES_FOR_EACH_OF_THEIRS = 16;
     private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    private final int allCores;
     private final Semaphore cores;
     private final BooleanSupplier othersRun;
 
     public CpuThrottle(int cores, BooleanSupplier othersRun) {
+        this.allCores = cores;
         this.cores = new Semaphore(cores, true);
         this.othersRun = othersRun;
     }
@@ -27,10 +29,16 @@ public final class CpuThrottle {
             long start = System.nanoTime();
             arithmetic.run();
             if (othersRun.getAsBoolean()) {
-                TimeUnit.NANOSECONDS.sleep(Math.min(LONGEST_REST_NANOS, REST_PER_WORK * (System.nanoTime() - start)));
+                int busy = allCores - cores.availablePermits();
+                TimeUnit.NANOSECONDS.sleep(restAfter(System.nanoTime() - start, busy, allCores));
             }
         } finally {
             cores.release();
         }
+    }
+
+    /** @param busy the threads that work or rest here, and so divide the products' share */
+    static long restAfter(long workNanos, int busy, int cores) {
+        return Math.clamp(workNanos * CORES_FOR_EACH_OF_THEIRS * busy / cores - workNanos, 0, LONGEST_REST_NANOS);
     }
 }
