@@ -11,18 +11,24 @@ import org.larkspur.accuracy.ReplySource;
 import org.larkspur.accuracy.Round;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.Question;
 import org.larkspur.planner.Reply;
+import org.larkspur.planner.masked.JoinedSum;
+import org.larkspur.planner.rewrite.SiteGroups;
 
 /**
  * Answers each {@link Fragment.LogitFit} by asking its source for gradients, and passes all else on. A fit is made once. A
  * perturbed run is given the same coefficients, moved by about the distance between the ends of the search's two descents.
  */
 public final class FitReplies implements ReplySource {
+    private final SiteGroups groups;
     private final ReplySource source;
     private final Map<Lineage, Combined> fits = new HashMap<>();
 
-    public FitReplies(ReplySource source) {
+    public FitReplies(SiteGroups groups, ReplySource source) {
+        this.groups = groups;
         this.source = source;
     }
 
@@ -46,9 +52,13 @@ public final class FitReplies implements ReplySource {
     }
 
     private Combined fitted(Fragment.LogitFit fit, Question asked, Round round) throws InterruptedException {
+        JoinedSum joined = JoinedSum.of(fit, groups).orElseThrow();
         try {
-            return new Combined.Summed(new JoinedFitting(fit, sum -> {
-                        Question question = new Question(sum, asked.sites(), asked.origin());
+            return new Combined.Summed(new JoinedFitting(fit, joined.lenders(), sum -> {
+                        List<SiteId> sites = groups.together(RowExpr.datasetsOf(sum.roots()))
+                                ? joined.rows().callers().sites()
+                                : asked.sites();
+                        Question question = new Question(sum, sites, asked.origin());
                         Combined reply = source.answer(
                                         new Round(List.of(new Round.Request(question, Asker.OWN)), round.liveRows()))
                                 .getFirst();

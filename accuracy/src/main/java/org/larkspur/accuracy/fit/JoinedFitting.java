@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.Optional;
 import org.larkspur.accuracy.Combined;
 import org.larkspur.accuracy.Total;
+import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.LogitGradient;
@@ -14,6 +16,8 @@ import org.larkspur.kernels.dense.Cellwise;
 final class JoinedFitting {
     /** A perturbed run moves a cell by one to two last places of its magnitude. */
     private static final double MOVE_OF_A_UNIT = 1.5 * Math.ulp(1.0);
+
+    private static final int MOST_GRADIENTS = 160;
 
     interface Sums {
         /** @throws Refused if a site refuses it */
@@ -30,13 +34,16 @@ final class JoinedFitting {
     }
 
     private final Fragment.LogitFit fit;
+    private final LogitGradient lenders;
     private final Sums sums;
     private final int size;
     private final double[] cells;
     private final double[] errors;
     private int passesOfTheHessian;
 
-    JoinedFitting(Fragment.LogitFit fit, Sums sums) {
+    /** @param lenders their side of the fit's first gradient */
+    JoinedFitting(Fragment.LogitFit fit, LogitGradient lenders, Sums sums) {
+        this.lenders = lenders;
         this.fit = fit;
         this.sums = sums;
         this.size = fit.design().cols();
@@ -45,11 +52,37 @@ final class JoinedFitting {
     }
 
     Total run() throws InterruptedException {
+        try {
+            return search(problem());
+        } catch (LogitSearch.NotConverged _) {
+            throw new LarkspurException(
+                    ErrorCode.NUMERICALLY_UNSTABLE,
+                    "the logit on joined columns has not converged in " + MOST_GRADIENTS + " gradients",
+                    "Some columns may separate the labels, or nearly repeat others. Leave those out, or add a penalty.");
+        }
+    }
+
+    private LogitSearch.Problem problem() throws InterruptedException {
+        return LendersFit.improve(
+                new LogitSearch.Problem(fit.ridge().values(), fit.start().values(), fit.curvature()),
+                lenders.columns().cols(),
+                point -> sums.of(new LogitGradient(
+                                        lenders.cohort(),
+                                        lenders.columns(),
+                                        Matrix.column(point),
+                                        lenders.label(),
+                                        lenders.weight())
+                                .fragment())
+                        .values());
+    }
+
+    private Total search(LogitSearch.Problem problem) throws InterruptedException {
         LogitSearch search = new LogitSearch(
-                fit,
+                problem,
+                MOST_GRADIENTS,
                 point ->
                         sums.of(fit.gradientAt(Matrix.column(point)).fragment()).values());
-        double[] first = search.descend(fit.start().values());
+        double[] first = search.descend(problem.start());
         Optional<Matrix> found = fit.hessian() ? hessianAt(first) : Optional.empty();
         if (found.isPresent()) {
             Matrix twice = found.get();
@@ -69,10 +102,10 @@ final class JoinedFitting {
     /** Each cell off the diagonal comes twice, with other noise. Empty if a site refuses some column. */
     private Optional<Matrix> hessianAt(double[] point) throws InterruptedException {
         LogitGradient gradient = fit.gradientAt(Matrix.column(point));
-        int lenders = fit.design().input(0).cols();
+        int own = lenders.columns().cols();
         double[] found = new double[size * size];
         for (int first = 0; first < size; passesOfTheHessian++) {
-            int count = Math.min(LogitHessian.MOST_COLUMNS, (first < lenders ? lenders : size) - first);
+            int count = Math.min(LogitHessian.MOST_COLUMNS, (first < own ? own : size) - first);
             try {
                 Matrix columns = sums.of(new LogitHessian(gradient, first, count).fragment());
                 for (int cell = 0; cell < count * size; cell++) {

@@ -2,10 +2,7 @@ package org.larkspur.accuracy.fit;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import org.larkspur.algebra.ErrorCode;
-import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.dense.Solvers;
 
@@ -15,8 +12,6 @@ import org.larkspur.kernels.dense.Solvers;
  * The same gradients give the same steps, so a new leader can replay it.
  */
 final class LogitSearch {
-    static final int MOST_GRADIENTS = 160;
-
     /** A descent ends at a step of this share of the coefficients, or under the next when some steps have been no shorter. */
     private static final double ENOUGH = 1e-11;
 
@@ -32,7 +27,13 @@ final class LogitSearch {
         double[] at(double[] coefficients) throws InterruptedException;
     }
 
+    /** @param curvature a guess at the Hessian of the loss without its penalty */
+    record Problem(double[] ridge, double[] start, Matrix curvature) {}
+
+    static final class NotConverged extends RuntimeException {}
+
     private final Gradients source;
+    private final int mostGradients;
     private final double[] ridge;
     private final Matrix curvature;
     private final int size;
@@ -41,10 +42,11 @@ final class LogitSearch {
     private double[] point;
     private double[] gradient;
 
-    LogitSearch(Fragment.LogitFit fit, Gradients source) {
+    LogitSearch(Problem problem, int mostGradients, Gradients source) {
+        this.mostGradients = mostGradients;
         this.source = source;
-        this.ridge = fit.ridge().values();
-        this.curvature = fit.curvature();
+        this.ridge = problem.ridge();
+        this.curvature = problem.curvature();
         this.size = ridge.length;
         assume(curvature);
     }
@@ -54,6 +56,12 @@ final class LogitSearch {
         inverse = Solvers.inverse(Cellwise.tabulate(size, size, (i, j) -> hessian.get(i, j) + (i == j ? ridge[i] : 0)))
                 .values()
                 .clone();
+    }
+
+    /** What the steps so far have made of the loss's Hessian. */
+    Matrix curvature() {
+        Matrix penalized = Solvers.inverse(new Matrix(size, size, inverse));
+        return Cellwise.tabulate(size, size, (i, j) -> penalized.get(i, j) - (i == j ? ridge[i] : 0));
     }
 
     /** Where a second descent should begin. */
@@ -68,7 +76,7 @@ final class LogitSearch {
         return gradients;
     }
 
-    /** @throws LarkspurException if it does not converge */
+    /** @throws NotConverged once it has asked for the most gradients */
     double[] descend(double[] from) throws InterruptedException {
         point = from;
         gradient = gradientAt(point);
@@ -119,11 +127,8 @@ final class LogitSearch {
     }
 
     private double[] gradientAt(double[] at) throws InterruptedException {
-        if (gradients++ == MOST_GRADIENTS) {
-            throw new LarkspurException(
-                    ErrorCode.NUMERICALLY_UNSTABLE,
-                    "the logit on joined columns has not converged in " + MOST_GRADIENTS + " gradients",
-                    "Some columns may separate the labels, or nearly repeat others. Leave those out, or add a penalty.");
+        if (gradients++ == mostGradients) {
+            throw new NotConverged();
         }
         double[] loss = source.at(at);
         double[] penalized = new double[size];

@@ -40,6 +40,7 @@ import org.larkspur.planner.Planner;
 import org.larkspur.planner.budget.PlanningBudget;
 import org.larkspur.planner.cost.Conditions;
 import org.larkspur.planner.cost.Load;
+import org.larkspur.planner.rewrite.SiteGroups;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,8 +111,10 @@ public final class Driver implements Engine {
                 Procedures.TEXTS.containsValue(submission.script()) ? _ -> {} : recovery.printed()::lookAt;
         try (CentralCores.Share share = cores.shareOf(MemoryAccount.current())) {
             ReplyLog log = new ReplyLog(
-                    new FitReplies(recovery.replies(
-                            share.whileAsking(new StackedProducts(new SiteReplies(federation, combine))))),
+                    new FitReplies(
+                            new SiteGroups(federation.catalog()),
+                            recovery.replies(
+                                    share.whileAsking(new StackedProducts(new SiteReplies(federation, combine))))),
                     MOST_BYTES_LOGGED);
             return ScopedValue.where(MemoryAccount.OF_JOB, share)
                     .call(() -> run(attempt, planner, forcing, options, log, watcher));

@@ -13,6 +13,7 @@ import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.SiteRates;
+import org.larkspur.algebra.fragment.LogitGradient;
 import org.larkspur.algebra.id.SiteId;
 
 /** The planner's and the accuracy check's part in logits on two sites' columns, against sums that have the protocol's noise. */
@@ -136,6 +137,22 @@ class JoinedLogitTest {
 
         scripts.assertRight("V = cbind(Z, X, X ^ 3 + X[, 1] ^ 2, abs(X[, 1:2]))\n"
                 + "[B, left, gradients] = fitLogit(V, y, 2, X[, 1] > -1, " + errors + ")");
+    }
+
+    @Test
+    void theLendersOwnFitSparesJoinedPassesAndItsRefusalCostsOnlyThose() throws InterruptedException {
+        String fit = "[B, left, gradients] = fitLogit(cbind(X, exp(X[, 1:2]), X[, 1:2] ^ 2, Z), y)";
+        consortium.noise = 1e-12;
+        scripts.assertRight(fit);
+        int guided = consortium.joinedSums;
+        consortium.refuses = fragment -> consortium.joinedSums == guided
+                && LogitGradient.of(fragment)
+                        .filter(own -> own.columns().cols() == 8)
+                        .isPresent();
+
+        scripts.assertRight(fit);
+
+        assertThat(guided).isLessThan(consortium.joinedSums - guided);
     }
 
     @Test
