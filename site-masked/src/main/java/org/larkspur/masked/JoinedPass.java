@@ -60,6 +60,9 @@ final class JoinedPass implements Protocol {
     public AdditiveShare run(Meeting meeting, CompletableFuture<Verdict> gate)
             throws IOException, InterruptedException {
         Optional<Tickets> spent = meeting.here().streams().spend(assignment, pass);
+        if (assignment.calls() && spent.isPresent()) {
+            meeting.dialDealer();
+        }
         Meeting.Peer peer = meeting.meet(shape, spent.map(Tickets::name).orElse(""));
         Tickets tickets = spent.filter(held ->
                         held.name().equals(peer.stream()) && held.columns().serve(own, peer.rules()))

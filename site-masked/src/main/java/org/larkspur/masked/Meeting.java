@@ -67,6 +67,7 @@ final class Meeting {
     /** The peer's comes first. */
     private final List<PeerConnection> lines = new CopyOnWriteArrayList<>();
 
+    private volatile Optional<EarlyCall> toDealer = Optional.empty();
     private volatile boolean lacksItsDealer;
 
     /** @param snapshot stays pinned until the try has ended */
@@ -135,13 +136,22 @@ final class Meeting {
         return optIn.setThreshold(rules.threshold()).setRowsPerPerson(rules.rowsPerPerson());
     }
 
+    /** Opens the connection for {@link #callDealer} meanwhile. */
+    void dialDealer() {
+        toDealer = Optional.of(new EarlyCall(
+                here, assignment.dealer().orElseThrow(), assignment.deal().getConnectMillis()));
+    }
+
     /** Returns once the dealer has opted in too. */
     PeerSession callDealer(MaskedProductShape shape, String stream, int reach)
             throws IOException, InterruptedException {
         String self = here.site().id().name();
         String peer = assignment.peer().name();
         lacksItsDealer = true;
-        PeerSession dealer = dial(assignment.dealer().orElseThrow());
+        Optional<PeerConnection> early = toDealer.isPresent() ? toDealer.get().take() : Optional.empty();
+        PeerSession dealer = early.isPresent()
+                ? converse(early.get(), true)
+                : dial(assignment.dealer().orElseThrow());
         offer(
                 dealer,
                 optIn().setCallerCols(shape.callerCols())
@@ -243,6 +253,7 @@ final class Meeting {
 
     void disconnect() {
         lines.forEach(PeerConnection::close);
+        toDealer.ifPresent(EarlyCall::hangUp);
     }
 
     private boolean isStuck() {

@@ -113,15 +113,25 @@ final class PeerSession implements JointGate.Peer {
 
     @Override
     public <M extends Message> M swap(String what, M own) throws IOException, InterruptedException {
-        return inTurn(
-                record(Release.Kind.CONTROL, what, 0, OptionalLong.empty(), PeerConnection.frame(own)),
-                () -> hear(own));
+        return swap(Release.Kind.CONTROL, what, own, 0, OptionalLong.empty());
     }
 
     @Override
     public <M extends Message> M swap(String what, M own, long cells, OptionalLong minRows)
             throws IOException, InterruptedException {
-        return inTurn(record(Release.Kind.AGGREGATE, what, cells, minRows, PeerConnection.frame(own)), () -> hear(own));
+        return swap(Release.Kind.AGGREGATE, what, own, cells, minRows);
+    }
+
+    /** A message that the peer reads ahead whole cannot block its writer. It need not wait for its turn, which saves half a round trip. */
+    private <M extends Message> M swap(Release.Kind kind, String what, M own, long cells, OptionalLong minRows)
+            throws IOException, InterruptedException {
+        byte[] frame = PeerConnection.frame(own);
+        CompletableFuture<Logged> recorded = record(kind, what, cells, minRows, frame);
+        if (frame.length > PeerInput.MOST_BYTES / 2) {
+            return inTurn(recorded, () -> hear(own));
+        }
+        send(recorded);
+        return hear(own);
     }
 
     /** The bits of which each site has a share. They must be masked. */
@@ -142,7 +152,9 @@ final class PeerSession implements JointGate.Peer {
     void confirm(byte[] share, Refusal otherwise) throws IOException, InterruptedException {
         PeerWire.Checksum own =
                 PeerWire.Checksum.newBuilder().setSha256(Sha256.hex(share)).build();
-        if (!swap("checksum", own).equals(own)) {
+        CompletableFuture<Logged> recorded =
+                record(Release.Kind.CONTROL, "checksum", 0, OptionalLong.empty(), PeerConnection.frame(own));
+        if (!inTurn(recorded, () -> hear(own)).equals(own)) {
             throw Declined.because(otherwise);
         }
     }

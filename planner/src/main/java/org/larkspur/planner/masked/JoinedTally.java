@@ -30,8 +30,8 @@ public final class JoinedTally {
 
     public static final int GRADIENTS_OF_A_FIT = 30;
 
-    /** Two connections are made, the floors and doubts are compared, and the first block takes four swaps. */
-    private static final int ROUND_TRIPS_OF_A_PASS = 11;
+    /** The sites connect, the floors and doubts are compared, and the first block takes four swaps. */
+    private static final int ROUND_TRIPS_OF_A_PASS = 9;
 
     /** Stands for the dealer of sites that have named none. */
     private static final SiteId SOME_DEALER = new SiteId("dealer");
