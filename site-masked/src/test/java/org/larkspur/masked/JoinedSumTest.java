@@ -196,6 +196,29 @@ class JoinedSumTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"1024", "3001", "10240"})
+    void aGradientIsTheSameInBlocksOfAnySize(int blockRows) {
+        assertThat(stream().refusals()).isEmpty();
+
+        Try done = ask(
+                Wire.Joined.newBuilder().setTicket(0).setBlockRows(blockRows),
+                lenders(USUAL).fragment(),
+                partners(USUAL).fragment());
+
+        assertIsTheGradient(done, USUAL);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1", "1", "10241"})
+    void aSiteTakesNoBlocksOfAnAbsurdSize(int blockRows) {
+        assertThat(lender.joins.objectionTo(
+                        deal(true, Wire.Joined.newBuilder().setTicket(0).setBlockRows(blockRows)),
+                        new Purpose(Party.ADA, new Stamp(ATTEMPT, 1, 1), lender.version()),
+                        new Work(List.of(lenders(USUAL).fragment()), Set.of())))
+                .contains(Refusal.MALFORMED);
+    }
+
+    @ParameterizedTest
     @CsvSource({"0", "1e-9"})
     void weightsThatLeaveAFewRowsGetNoTicketsForAHessian(double ofTheRest) throws IOException {
         weight = LOANS.select(3).zip(BinaryOp.LESS, RowExpr.constant(5)).zip(BinaryOp.ADD, RowExpr.constant(ofTheRest));

@@ -14,7 +14,11 @@ final class ScoreSurvey implements PassSurvey {
     private final JoinedColumns table;
     private final boolean lends;
     private final CurveFloor curve = new CurveFloor();
-    private final List<CurveFloor> terms;
+    private final CurveFloor[] terms;
+
+    /** One over each column's unit. Those are powers of two, so this is exact. */
+    private final double[] perUnit;
+
     private final Variety scores;
     private final Variety residuals;
     private double peak;
@@ -25,7 +29,8 @@ final class ScoreSurvey implements PassSurvey {
         this.table = table;
         this.lends = lends;
         this.terms =
-                Stream.generate(CurveFloor::new).limit(table.columns.size()).toList();
+                Stream.generate(CurveFloor::new).limit(table.columns.size()).toArray(CurveFloor[]::new);
+        this.perUnit = table.columns.stream().mapToDouble(column -> 1 / column.unit()).toArray();
         this.scores = new Variety(table.rules.threshold());
         this.residuals = new Variety(table.rules.threshold());
     }
@@ -45,8 +50,8 @@ final class ScoreSurvey implements PassSurvey {
             scores.add(score, 1);
             residuals.add(label == 1 ? -floor : floor, 1);
             curve.add(floor);
-            for (int col = 0; col < terms.size(); col++) {
-                terms.get(col).add(floor * sizeOfCell(reader, col));
+            for (int col = 0; col < terms.length; col++) {
+                terms[col].add(floor * sizeOfCell(reader, col));
             }
         }
     }
@@ -88,9 +93,9 @@ final class ScoreSurvey implements PassSurvey {
     public List<Doubt> doubts(MagnitudeBound peers, long all) {
         List<Doubt> doubts = new ArrayList<>();
         Rules rules = table.rules;
-        for (int col = 0; col < terms.size(); col++) {
+        for (int col = 0; col < terms.length; col++) {
             JoinedColumns.Column column = table.columns.get(col);
-            MagnitudeBound own = terms.get(col).fine();
+            MagnitudeBound own = terms[col].fine();
             boolean passes = own.massBeyond(
                             2, peers, all, rest -> !rules.dominated(column.twoLargest(), column.twoLargest() + rest))
                     && own.massBeyond(
@@ -114,6 +119,6 @@ final class ScoreSurvey implements PassSurvey {
     }
 
     private double sizeOfCell(ScoreReader row, int col) {
-        return Math.abs(row.cell(col)) / table.columns.get(col).unit();
+        return Math.abs(row.cell(col)) * perUnit[col];
     }
 }
