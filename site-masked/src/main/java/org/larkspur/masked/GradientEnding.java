@@ -32,7 +32,12 @@ final class GradientEnding implements SigmoidPipeline.Ending, AutoCloseable {
     private final CpuThrottle throttle;
     private final Thread multiplier;
 
-    GradientEnding(PassShape pass, TicketMasks.Pass masks, Supplier<JoinedColumns.CellReader> table, int cols, CpuThrottle throttle) {
+    GradientEnding(
+            PassShape pass,
+            TicketMasks.Pass masks,
+            Supplier<JoinedColumns.CellReader> table,
+            int cols,
+            CpuThrottle throttle) {
         this.pass = pass;
         this.masks = masks;
         this.throttle = throttle;
@@ -89,13 +94,17 @@ final class GradientEnding implements SigmoidPipeline.Ending, AutoCloseable {
     }
 
     private RuntimeException failure() {
-        return products.exceptionNow() instanceof RuntimeException own ? own : new IllegalStateException(products.exceptionNow());
+        return products.exceptionNow() instanceof RuntimeException own
+                ? own
+                : new IllegalStateException(products.exceptionNow());
     }
 
     private Products multiply(Supplier<JoinedColumns.CellReader> table, int cols) throws InterruptedException {
         int mostRows = Math.min(pass.blockRows(), MaskedProductShape.BLOCK_CELLS / cols);
         RingMatrix cells = new RingMatrix(mostRows, cols);
-        List<RingMatrix> sums = Stream.generate(() -> new RingMatrix(cols, 1)).limit(pass.columns()).toList();
+        List<RingMatrix> sums = Stream.generate(() -> new RingMatrix(cols, 1))
+                .limit(pass.columns())
+                .toList();
         try (JoinedColumns.CellReader reader = table.get()) {
             for (long done = 0; done < pass.rows(); done += pass.blockRows()) {
                 RingMatrix residuals = waiting.take();
@@ -106,7 +115,8 @@ final class GradientEnding implements SigmoidPipeline.Ending, AutoCloseable {
                     throttle.work(() -> {
                         reader.next(cells);
                         for (int col = 0; col < sums.size(); col++) {
-                            RingProduct.addCross(cells, residuals.part(col * rows + from, cells.rows(), 0), sums.get(col));
+                            RingProduct.addCross(
+                                    cells, residuals.part(col * rows + from, cells.rows(), 0), sums.get(col));
                         }
                     });
                 }

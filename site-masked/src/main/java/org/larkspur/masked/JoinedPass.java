@@ -101,15 +101,19 @@ final class JoinedPass implements Protocol {
         RingMatrix gradient(Supplier<ScoreReader> scores, Reach reach) throws IOException, InterruptedException {
             Optional<DealtSupplies> dealer = callDealer(reach);
             try (GradientEnding ending = new GradientEnding(
-                        pass, masks, () -> tickets.columns().readCells(meeting::range), own.columns().cols(), throttle)) {
+                    pass,
+                    masks,
+                    () -> tickets.columns().readCells(meeting::range),
+                    own.columns().cols(),
+                    throttle)) {
                 run(dealer, scores, reach, ending);
                 GradientEnding.Products products = ending.await();
                 if (!products.checksums().equals(tickets.checksums())) {
                     throw new IOException("the cells are not those that were streamed");
                 }
                 return finished(RingMatrix.stacked(IntStream.range(0, pass.columns())
-                        .mapToObj(col ->
-                                withTicket(products.columns().get(col), pass.step().getTicket() + col))
+                        .mapToObj(col -> withTicket(
+                                products.columns().get(col), pass.step().getTicket() + col))
                         .toList()));
             }
         }

@@ -30,7 +30,8 @@ final class ScoreSurvey implements PassSurvey {
         this.lends = lends;
         this.terms =
                 Stream.generate(CurveFloor::new).limit(table.columns.size()).toArray(CurveFloor[]::new);
-        this.perUnit = table.columns.stream().mapToDouble(column -> 1 / column.unit()).toArray();
+        this.perUnit =
+                table.columns.stream().mapToDouble(column -> 1 / column.unit()).toArray();
         this.scores = new Variety(table.rules.threshold());
         this.residuals = new Variety(table.rules.threshold());
     }
