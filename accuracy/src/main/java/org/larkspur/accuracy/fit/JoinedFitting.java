@@ -53,7 +53,7 @@ final class JoinedFitting {
 
     Total run() throws InterruptedException {
         try {
-            return search(problem());
+            return search();
         } catch (LogitSearch.NotConverged _) {
             throw new LarkspurException(
                     ErrorCode.NUMERICALLY_UNSTABLE,
@@ -62,9 +62,9 @@ final class JoinedFitting {
         }
     }
 
-    private LogitSearch.Problem problem() throws InterruptedException {
+    private LogitSearch.Problem afterTheLendersFit(LogitSearch.Problem given) throws InterruptedException {
         return LendersFit.improve(
-                new LogitSearch.Problem(fit.ridge().values(), fit.start().values(), fit.curvature()),
+                given,
                 lenders.columns().cols(),
                 point -> sums.of(new LogitGradient(
                                         lenders.cohort(),
@@ -76,13 +76,17 @@ final class JoinedFitting {
                         .values());
     }
 
-    private Total search(LogitSearch.Problem problem) throws InterruptedException {
+    private Total search() throws InterruptedException {
+        LogitSearch.Problem given = new LogitSearch.Problem(fit.ridge().values(), fit.start().values(), fit.curvature());
+        LogitSearch.Problem better = afterTheLendersFit(given);
         LogitSearch search = new LogitSearch(
-                problem,
+                given,
                 MOST_GRADIENTS,
                 point ->
                         sums.of(fit.gradientAt(Matrix.column(point)).fragment()).values());
-        double[] first = search.descend(problem.start());
+        // Steps are still cut short by the given curvature. A learned one, less its penalty, may be negative.
+        search.assume(better.curvature());
+        double[] first = search.descend(better.start());
         Optional<Matrix> found = fit.hessian() ? hessianAt(first) : Optional.empty();
         if (found.isPresent()) {
             Matrix twice = found.get();

@@ -140,6 +140,13 @@ class JoinedLogitTest {
     }
 
     @Test
+    void aHessianOfManyColumnsTakesSeveralPasses() throws InterruptedException {
+        consortium.noise = 1e-12;
+
+        scripts.assertRight("V = cbind(sin(X[, 1] %*% t(seq(1, 26)) * 3), Z); [B, left, gradients] = fitLogit(V, y, 50, errors = TRUE)");
+    }
+
+    @Test
     void theLendersOwnFitSparesJoinedPassesAndItsRefusalCostsOnlyThose() throws InterruptedException {
         String fit = "[B, left, gradients] = fitLogit(cbind(X, exp(X[, 1:2]), X[, 1:2] ^ 2, Z), y)";
         consortium.noise = 1e-12;
