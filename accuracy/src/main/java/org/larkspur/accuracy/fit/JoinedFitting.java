@@ -77,7 +77,8 @@ final class JoinedFitting {
     }
 
     private Total search() throws InterruptedException {
-        LogitSearch.Problem given = new LogitSearch.Problem(fit.ridge().values(), fit.start().values(), fit.curvature());
+        LogitSearch.Problem given =
+                new LogitSearch.Problem(fit.ridge().values(), fit.start().values(), fit.curvature());
         LogitSearch.Problem better = afterTheLendersFit(given);
         LogitSearch search = new LogitSearch(
                 given,

@@ -143,7 +143,8 @@ class JoinedLogitTest {
     void aHessianOfManyColumnsTakesSeveralPasses() throws InterruptedException {
         consortium.noise = 1e-12;
 
-        scripts.assertRight("V = cbind(sin(X[, 1] %*% t(seq(1, 26)) * 3), Z); [B, left, gradients] = fitLogit(V, y, 50, errors = TRUE)");
+        scripts.assertRight(
+                "V = cbind(sin(X[, 1] %*% t(seq(1, 26)) * 3), Z); [B, left, gradients] = fitLogit(V, y, 50, errors = TRUE)");
     }
 
     @Test
