@@ -585,6 +585,8 @@
 - [7500](7500-J3-J6-a-graded-count-in-each-pass.md) A graded secret count in each pass (J3, J6)
 - [7501](7501-weights-and-a-hessian-by-one-multiplication.md) Weights and a Hessian, by one shared multiplication
 - [7502](7502-the-first-timing-of-a-joined-fit.md) The first timing of a joined fit, which misses its targets *(record)*
+- [8400](8400-J7-J8-two-suspected-leaks-of-joins.md) Two suspected leaks of joins are real (J7, J8) *(record)*
+- [8401](8401-where-a-joined-fit-waited.md) Where a joined fit waited
 
 ## Reading an owner's files (`import`)
 
