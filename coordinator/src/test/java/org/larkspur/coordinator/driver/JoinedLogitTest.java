@@ -143,8 +143,8 @@ class JoinedLogitTest {
     void aHessianOfManyColumnsTakesSeveralPasses() throws InterruptedException {
         consortium.noise = 1e-12;
 
-        scripts.assertRight(
-                "V = cbind(sin(X[, 1] %*% t(seq(1, 26)) * 3), Z); [B, left, gradients] = fitLogit(V, y, 50, errors = TRUE)");
+        scripts.assertRight("V = Z; for (k in 1:13) { V = cbind(V, sin(3 * k * X[, 1:2])) }\n"
+                + "[B, left, gradients] = fitLogit(V, y, 50, errors = TRUE)");
     }
 
     @Test
