@@ -11,7 +11,6 @@ import org.larkspur.algebra.fragment.LogitGradient;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.joint.AdditiveShare;
-import org.larkspur.gate.joint.JoinedColumns;
 import org.larkspur.gate.joint.JoinedGate;
 import org.larkspur.gate.joint.JointGate;
 import org.larkspur.gate.joint.ScoreReader;
@@ -60,6 +59,9 @@ final class JoinedPass implements Protocol {
     public AdditiveShare run(Meeting meeting, CompletableFuture<Verdict> gate)
             throws IOException, InterruptedException {
         Optional<Tickets> spent = meeting.here().streams().spend(assignment, pass);
+        if (assignment.calls() && spent.isPresent()) {
+            meeting.dialDealer();
+        }
         Meeting.Peer peer = meeting.meet(shape, spent.map(Tickets::name).orElse(""));
         Tickets tickets = spent.filter(held ->
                         held.name().equals(peer.stream()) && held.columns().serve(own, peer.rules()))
@@ -98,16 +100,20 @@ final class JoinedPass implements Protocol {
 
         RingMatrix gradient(Supplier<ScoreReader> scores, Reach reach) throws IOException, InterruptedException {
             Optional<DealtSupplies> dealer = callDealer(reach);
-            try (JoinedColumns.CellReader cells = tickets.columns().readCells(meeting::range)) {
-                GradientEnding ending = new GradientEnding(
-                        pass, masks, cells::next, own.columns().cols(), throttle);
+            try (GradientEnding ending = new GradientEnding(
+                    pass,
+                    masks,
+                    () -> tickets.columns().readCells(meeting::range),
+                    own.columns().cols(),
+                    throttle)) {
                 run(dealer, scores, reach, ending);
-                if (!cells.checksums().equals(tickets.checksums())) {
+                GradientEnding.Products products = ending.await();
+                if (!products.checksums().equals(tickets.checksums())) {
                     throw new IOException("the cells are not those that were streamed");
                 }
                 return finished(RingMatrix.stacked(IntStream.range(0, pass.columns())
-                        .mapToObj(col ->
-                                withTicket(ending.product(col), pass.step().getTicket() + col))
+                        .mapToObj(col -> withTicket(
+                                products.columns().get(col), pass.step().getTicket() + col))
                         .toList()));
             }
         }
