@@ -127,6 +127,13 @@ public final class Evaluator implements AutoCloseable {
                 });
     }
 
+    /** Takes a verdict that needed no pass through its fragment's range checks. */
+    public CompletableFuture<Verdict> confirm(Request request, Work ofOneFragment, Verdict verdict) {
+        Verdict[] verdicts = {verdict};
+        return checkRanges(request, ofOneFragment, verdicts, PlanMemory.roomFor(ofOneFragment, WorkMemory.LARGEST_STEP))
+                .handle((_, failure) -> failure == null ? verdicts[0] : Declined.verdictOf(failure));
+    }
+
     /** What {@link #evaluate} would refuse at once, for a check that comes before it. */
     public Optional<Verdict> objectionTo(Request request, Fragment fragment) {
         return Inspection.of(request, fragment).objection();
