@@ -15,6 +15,7 @@ from ._library import Call, unpacked
 from ._segments import Segment, in_each, segments_of
 from ._selection import Variable
 from ._snapshot import Snapshot, restarting
+from ._spread import Spread
 from .job import Result
 from .summaries import rows_of
 
@@ -81,10 +82,17 @@ def _monitored(
 
 def _rates(model: "LinearModel", y: str, call: Call) -> Figures:
     """Those that no site refuses replace the estimates of `_ranking`."""
-    observed, predicted = unpacked(model._measure(call, y, {"measure": "means"})["means"])[0].tolist()
+    result = model._measure(call, y, {"measure": "means"})
+    observed, predicted = unpacked(result["means"])[0].tolist()
     if math.isnan(observed):
         raise errors.TooFewRows(f"some lender has too few rows of one class of '{y}' in the segment")
-    return {"default_rate": observed} | ({} if math.isnan(predicted) else {"predicted_rate": predicted})
+    figures: Figures = {"default_rate": observed}
+    if "spread" in result and (spread := Spread(*unpacked(result["spread"]).T)).counts.sum():
+        rows = spread.counts.sum(keepdims=True)
+        predicted, error = (float(total[0] / rows[0]) for total in spread.sums_of_lowest(rows))
+        if not math.isnan(predicted):
+            figures["reason predicted_rate"] = f"predicted_rate: is estimated from bands of the score, and off by at most {error:.2g}"
+    return figures | ({} if math.isnan(predicted) else {"predicted_rate": predicted})
 
 
 def _ranking(model: "LinearModel", y: str, call: Call) -> Figures:

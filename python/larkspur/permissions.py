@@ -20,6 +20,9 @@ if TYPE_CHECKING:
 
 UNDECLARED = ("UNDECLARED_COHORT", "UNDECLARED_COLUMN", "UNDECLARED_WEIGHT")
 
+ONE_BIN = {"encodings": "1", "bins": "1", "merge_levels": True}
+"""With these `prepare` asks next to nothing of its column."""
+
 
 class Obstacle(NamedTuple):
     """`entry` is what those sites' owners would add to their policies. It is empty if no entry would help."""
@@ -90,9 +93,8 @@ def check(
         try:
             call.run(part.procedure, {"columns": first} | part.args)
         except (errors.PolicyDenied, errors.TooFewRows, errors.KeyMismatch) as error:
-            sites = sorted([error.refusal["site"], *error.refusal["other_sites"]]) if error.refusal else []
             entry = part.entry if error.refusal.get("rule") in UNDECLARED else {}
-            return Obstacle(part.name, sites, error.message.partition(" refused: ")[2] or error.message, entry)
+            return Obstacle(part.name, _sites_of(error), _reason_of(error), entry)
         return None
 
     if obstacle := asked(_Part(dataset, "usable", {}, {})):
@@ -102,14 +104,37 @@ def check(
         for variable in {variable.term: variable for variable in variables}.values()
     ]
     for weight in (selection.variable(name) for name in (sample_weight, offset) if name):
-        args = {"weight": selection.formula(weight.term), "encodings": "1", "bins": "1", "merge_levels": True}
+        args = {"weight": selection.formula(weight.term), **ONE_BIN}
         parts.append(_Part(weight.name, "prepare", args, listed("weights", weight)))
     for test in dict.fromkeys(test for condition in selection._conditions for test in _tests_in(condition)):
         parts.append(_Part(selection.formula(test), "usable", {"where": selection.formula(test)}, _declaring(test, selection)))
     obstacles = [obstacle for obstacle in side_by_side(asked, parts) if obstacle]
     if where and not obstacles and (obstacle := asked(_Part(where, "usable", {"where": selection.cohort()}, {}))):
         obstacles.append(obstacle)
+    if label and not obstacles:
+        obstacles += _thin_classes(Call(snapshot, dataset, where), first, label)
     return Check(obstacles)
+
+
+def _thin_classes(call: Call, first: str, label: str) -> list[Obstacle]:
+    """Runs a fit's own check of its label. One that has no two classes is a regression's."""
+    if len(call.selection.variable(label).classes) == 2:
+        try:
+            call.run("prepare", {"columns": first, "classes": True, **call.label(label), **ONE_BIN})
+        except errors.TooFewRows as error:
+            sites = _sites_of(error) or sorted(call.question.unable(error) if call.question else ())
+            return [Obstacle(label, sites, f"{_reason_of(error)}. {error.hint}", {})]
+        except errors.ScriptError:
+            pass
+    return []
+
+
+def _sites_of(error: errors.LarkspurError) -> list[str]:
+    return sorted([error.refusal["site"], *error.refusal["other_sites"]]) if error.refusal else []
+
+
+def _reason_of(error: errors.LarkspurError) -> str:
+    return error.message.partition(" refused: ")[2] or error.message
 
 
 def _tests_in(condition: Term) -> Iterator[Term]:

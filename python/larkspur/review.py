@@ -13,6 +13,7 @@ from ._library import Call, unpacked
 from ._ranking import Bands
 from ._segments import Segment, in_each, segments_of
 from ._snapshot import restarting
+from ._spread import Spread
 from .client import connect
 from .job import Result
 from .validation import Validation
@@ -91,7 +92,7 @@ class _Curve:
         if len(bands.upper) < 2:
             raise errors.TooFewRows(
                 "some lender has too few rows of each class to count them on both sides of any cut-off",
-                "Widen `where`, leave out `by`, or leave out small lenders. After a publication only the rows that changed may count.",
+                "Widen `where`, leave out `by`, or leave out small lenders. An owner can also declare the label an outcome.",
             )
         slack = unpacked(result["counts 0"])[0, -1] if is_counted else math.nan
         amounts = {"expected_loss": np.cumsum(bands.counts * bands.scores)}
@@ -102,6 +103,8 @@ class _Curve:
                 raise errors.CrossSiteRows(f"'{exposure}' cannot be summed by a score of both sides' columns", "Leave out `exposure`.")
             names = "exposure", "expected_loss", "exposure_error", "expected_loss_error"
             amounts = dict(zip(names, unpacked(result["exposures"]).T, strict=True))
+        if "spread" in result:
+            amounts |= _estimated_losses(Spread(*unpacked(result["spread"]).T), bands, amounts)
         return _Curve(bands.upper[:-1], np.cumsum(bands.counts), np.cumsum(bands.events), slack, amounts)
 
     def line_at(self, edge: float) -> dict[str, float]:
@@ -115,6 +118,16 @@ class _Curve:
             "approval_rate_error": self.slack / self.rows[-1],
             "bad_rate_error": self.slack * (1 + rate) / (approved - self.slack),
         } | {name: totals[at] for name, totals in self.amounts.items()}
+
+
+def _estimated_losses(spread: Spread, bands: Bands, amounts: dict[str, Matrix]) -> dict[str, Matrix]:
+    losses, error = spread.sums_of_lowest(np.cumsum(bands.counts))
+    if "exposure" in amounts:
+        # The large loans may lie at either end of their band.
+        means, exposures = np.diff(losses, prepend=0) / bands.counts, np.diff(amounts["exposure"], prepend=0)
+        reach = np.maximum(means - np.maximum(bands.lower, 0), np.minimum(bands.upper, 1) - means)
+        losses, error = np.cumsum(exposures * means), np.cumsum(np.abs(exposures) * reach) + amounts["expected_loss_error"]
+    return {"expected_loss": losses, "expected_loss_error": error + amounts["expected_loss_error"]}
 
 
 def _probabilities(at: float | Sequence[float]) -> list[float]:

@@ -3,13 +3,15 @@
 The tests share one cluster, and run in order.
 """
 
+import copy
 import json
-from contextlib import suppress
+import re
 
 import larkspur
 import pandas as pd
 import pytest
 from larkspur import errors
+from sklearn.metrics import roc_auc_score
 
 from ...harness.cluster import running_cluster
 from ...harness.command import larkspur as command
@@ -25,7 +27,7 @@ DECEMBER, JANUARY = MONTH_ENDS[:2]
 
 
 def export(folder, lender, day):
-    return write(folder / lender, BOOK.export(lender, day)[["issued", "rate", "home", "bad"]])
+    return write(folder / lender, BOOK.export(lender, day)[["issued", "rate", "home", "purpose", "amount", "bad"]])
 
 
 @pytest.fixture(scope="module")
@@ -45,7 +47,19 @@ def model(cluster):
 
 
 @pytest.fixture(scope="module")
-def january(cluster, model, tmp_path_factory):
+def card(cluster):
+    """Its weddings are 0.5% of the loans, and so too few among those that change in a month."""
+    return larkspur.LogisticRegression(encoding="woe", client=larkspur.connect(cluster.folder)).fit("loans", "bad", ["rate", "home", "purpose"])
+
+
+@pytest.fixture(scope="module")
+def scored(card, january):
+    rows = BOOK.pooled(dict(card.client.freshness("loans")["all"]))
+    return rows.assign(p=card.predict_proba(rows)[:, 1])
+
+
+@pytest.fixture(scope="module")
+def january(cluster, model, card, tmp_path_factory):
     folder = tmp_path_factory.mktemp("january")
     for lender in *LARGE, SMALL:
         cluster.command("publish", "--allow-dropped-rows", "--as-of", JANUARY, lender, export(folder, lender, JANUARY))
@@ -54,17 +68,46 @@ def january(cluster, model, tmp_path_factory):
 
 def test_an_index_that_is_refused_does_not_cost_the_default_rate(model):
     last = 'issued >= "2024-10-01"'
-    found = model.monitor("loans", "bad", baseline='issued < "2024-07-01"', by="issued", where=last)
-    assert found.attrs["left_out"] == [SMALL] and found.reason.item().startswith("psi home")
+    found = model.monitor("loans", "bad", baseline='issued < "2024-07-01"', by="issued", where=last, bins=200)
+    assert found.attrs["left_out"] == [SMALL] and "psi rate: " in found.reason.item() and found["psi rate"].isna().item()
     assert found.default_rate.item() == pytest.approx(BOOK.pooled(dict.fromkeys(LARGE, DECEMBER)).query(last).bad.mean(), rel=1e-9)
 
 
-@known_issue("K70: a score's bands need changed rows of each class", "refused after a month")
-def test_a_model_still_gets_a_cutoff(model, january):
-    found = None
-    with suppress(errors.TooFewRows):
-        found = model.cutoffs("loans", "bad")
-    assert found is not None, "refused after a month"
+def test_a_check_objects_to_a_cohort_that_a_fit_is_refused_for(model):
+    client, where = model.client._strict(), 'issued < "2024-07-01"'
+    with pytest.raises(errors.TooFewRows):
+        larkspur.LogisticRegression(client=client).fit("loans", "bad", ["rate"], where=where)
+    assert [(one.part, one.sites) for one in client.check("loans", "bad", ["rate"], where=where).obstacles] == [("bad", [SMALL])]
+    assert client.check("loans", "bad", ["rate"]) and client.check("loans", "amount", ["rate"], where=where)
+
+
+def test_a_predicted_rate_is_estimated_where_a_segment_has_a_thin_bin(card):
+    last = 'issued >= "2024-10-01"'
+    large = copy.copy(card)
+    large.client = card.client.without(SMALL)
+    found = large.monitor("loans", "bad", baseline='issued < "2024-07-01"', by="issued", where=last)
+    rate = card.predict_proba(BOOK.pooled(dict.fromkeys(LARGE, DECEMBER)).query(last))[:, 1].mean()
+    assert found.predicted_rate.item() == pytest.approx(rate, rel=0.05)
+    assert abs(found.predicted_rate.item() - rate) <= float(re.search(r"off by at most ([\d.]+)", found.reason.item())[1])
+
+
+@pytest.mark.parametrize("exposure", [None, "amount"])
+def test_a_scorecard_still_gets_its_cutoffs(card, scored, exposure):
+    found = card.cutoffs("loans", "bad", exposure=exposure)
+    assert len(found) >= 4
+    for line in found.itertuples():
+        approved = scored[scored.p <= line.cutoff]
+        loss = (approved.p * (approved.amount if exposure else 1)).sum()
+        assert abs(line.approval_rate - len(approved) / len(scored)) <= line.approval_rate_error
+        assert abs(line.bad_rate - approved.bad.mean()) <= line.bad_rate_error
+        assert abs(line.expected_loss - loss) <= min(line.expected_loss_error, 0.05 * loss)
+        assert not exposure or abs(line.exposure - approved.amount.sum()) <= line.exposure_error
+
+
+def test_and_its_validation(card, scored):
+    found, auc = card.validate("loans", "bad"), roc_auc_score(scored.bad, scored.p)
+    assert (found.rows, found.events) == (len(scored), scored.bad.sum())
+    assert found.auc_bounds[0] <= auc <= found.auc_bounds[1] and found.auc == pytest.approx(auc, abs=0.015)
 
 
 @known_issue("K71: past quarters hold the view by date back", "the new month is not served")

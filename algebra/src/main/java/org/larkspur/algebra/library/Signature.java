@@ -17,14 +17,17 @@ import org.larkspur.algebra.LarkspurException;
  * @param curves whether it puts rows through functions such as exp, besides adding and multiplying them
  * @param comparisons whether it tests rows, and selects them further than its arguments do
  * @param guardsPairs whether it sees to it that no output gives the product of two columns that share only a few rows
+ * @param blursBands whether it blurs every count by the bands of a score. A site believes that only of its own library
  */
-public record Signature(List<Parameter> parameters, boolean curves, boolean comparisons, boolean guardsPairs) {
+public record Signature(
+        List<Parameter> parameters, boolean curves, boolean comparisons, boolean guardsPairs, boolean blursBands) {
     /** The argument that names the main dataset. */
     public static final String DATA = "data";
 
     static final String MARK = "#@ ";
 
     private static final String GUARDS_PAIRS = "guards pairs";
+    private static final String BLURS_BANDS = "blurs bands";
 
     /** Ends the name of an argument that follows from another, as {@code label_gaps} does from {@code label}. */
     private static final String GAPS = "_gaps";
@@ -48,7 +51,7 @@ public record Signature(List<Parameter> parameters, boolean curves, boolean comp
         for (String line : lines) {
             if (line.matches("uses( curves| comparisons){1,2}")) {
                 uses.addAll(Parameter.wordsOf(line));
-            } else if (!line.startsWith("include ") && !line.equals(GUARDS_PAIRS)) {
+            } else if (!line.startsWith("include ") && !line.equals(GUARDS_PAIRS) && !line.equals(BLURS_BANDS)) {
                 parameters.add(Parameter.declaredBy(line));
             }
         }
@@ -56,7 +59,8 @@ public record Signature(List<Parameter> parameters, boolean curves, boolean comp
                 List.copyOf(parameters),
                 uses.contains("curves"),
                 uses.contains("comparisons"),
-                lines.contains(GUARDS_PAIRS)));
+                lines.contains(GUARDS_PAIRS),
+                lines.contains(BLURS_BANDS)));
     }
 
     /**

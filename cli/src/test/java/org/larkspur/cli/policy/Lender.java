@@ -68,14 +68,18 @@ final class Lender implements AutoCloseable {
     private String fills = "";
 
     Lender(Path root, int threshold, String segments, SortedMap<Long, Loan> book) throws IOException {
+        this(root, threshold, segments, "", book);
+    }
+
+    Lender(Path root, int threshold, String segments, String outcomes, SortedMap<Long, Loan> book) throws IOException {
         this.name = new SiteId(root.getFileName().toString());
         this.root = Files.createDirectory(root);
         this.book = book;
-        this.policy =
-                new PolicyFile(Files.writeString(root.resolve("policy.json"), """
+        this.policy = new PolicyFile(
+                Files.writeString(root.resolve("policy.json"), """
                 {"threshold": %d, "analysts": ["*"], "datasets": ["*"], "scripts": ["library"], "masked_joins_with": [],
-                 "segments": {"loans": {%s}}}
-                """.formatted(threshold, segments)));
+                 "segments": {"loans": {%s}}, "outcomes": {"loans": [%s]}}
+                """.formatted(threshold, segments, outcomes)));
         Secret secret = new Secret(Files.writeString(root.resolve("own.key"), "known only to this site"));
         this.store = SiteStore.open(
                 new StoreSettings(

@@ -67,10 +67,11 @@ class LibraryBinsTest {
 
         assertThat(incomeIn(test(LOANS.select(1), BinaryOp.LESS_OR_EQUAL, 1200), north))
                 .isInstanceOf(Cells.class);
-        assertThat(incomeIn(test(homes, BinaryOp.LESS_OR_EQUAL, 2), north)).isInstanceOf(Cells.class);
+        assertThat(incomeIn(barge.zip(BinaryOp.OR, test(homes, BinaryOp.EQUAL, 6)), north))
+                .isInstanceOf(Cells.class);
         assertThat(List.of(
                         test(LOANS.select(1), BinaryOp.LESS_OR_EQUAL, 1210),
-                        test(homes, BinaryOp.EQUAL, 2),
+                        test(homes, BinaryOp.EQUAL, 6),
                         barge.zip(BinaryOp.OR, test(homes, BinaryOp.EQUAL, 3))))
                 .map(bin -> incomeIn(bin, north))
                 .containsOnly(Refusal.CLOSE_BINS);
@@ -127,6 +128,22 @@ class LibraryBinsTest {
 
         north.assertCellsDifferByNoneOrEnough();
         assertThat(north.released.get("income")).hasSize(6);
+    }
+
+    /** North has a few boats, and south a few tents. */
+    @Test
+    void lendersWithOtherRareLevelsJoinNoTwoCommonOnes() throws IOException {
+        int[] common = {0, 2, 3, 4};
+        home = row -> row < 28 ? 1 : row < 34 ? 5 : common[random.nextInt(4)];
+        Lender north = open("north", 2000);
+        home = row -> row < 90 ? 1 : row < 105 ? 5 : common[random.nextInt(4)];
+        open("south", 3000);
+        Map<String, Object> args = Map.of("data", "loans", "columns", "income", "by", "home");
+
+        Consortium.run("means", args, lenders);
+        assertThat(north.released.get("income")).hasSize(common.length);
+        Consortium.run("means", args, List.of(north));
+        north.assertCellsDifferByNoneOrEnough();
     }
 
     @Test

@@ -167,11 +167,11 @@ final class GroupLists {
                 column.recipe(),
                 codes,
                 asked.use() == Fragment.Groups.Use.SUMS ? rows.ofJob() : rows.own(),
-                classesOf(flags, rows, column.stored().isPresent()));
+                classesOf(flags, rows, outcomes.mayBeCountedBy(column)));
     }
 
     /** Groups are certified on all the rows, so a filter that is no declared segment becomes a class. */
-    private CountedClasses classesOf(List<RowExpr> flags, SelectedRows rows, boolean ofStoredColumn) {
+    private CountedClasses classesOf(List<RowExpr> flags, SelectedRows rows, boolean mayCountOutcome) {
         Optional<RowExpr> filter = rows.others().stream().reduce((some, more) -> some.zip(BinaryOp.AND, more));
         if (filter.isPresent()) {
             Stream<RowExpr> within = flags.stream()
@@ -182,7 +182,7 @@ final class GroupLists {
         Optional<StoredColumn> outcome = flags.stream()
                 .flatMap(flag -> outcomes.countedBy(flag).stream())
                 .findFirst()
-                .filter(_ -> ofStoredColumn);
+                .filter(_ -> mayCountOutcome);
         return new CountedClasses(
                 flags.stream()
                         .filter(flag ->

@@ -29,15 +29,15 @@ import org.larkspur.site.store.Table;
 
 /**
  * Answers a count of a declared outcome from the certified groups, which alone may show a few events. Every cell must count its
- * events, or every cell its non-events, in a union of one stored column's groups or in the whole cohort. Any other sum of the outcome
- * goes to the scan and the gate.
+ * events, or every cell its non-events, in the whole cohort or in a union of one variable's groups. That is a stored column, or a score
+ * whose counts the library blurs. Any other sum of the outcome goes to the scan and the gate.
  */
 final class OutcomeCounts {
     /** An event, a non-event and a missing cell. */
     private static final int KINDS = 3;
 
-    /** One cell: the columns of the two sides whose product it sums, and the one other column that they read. */
-    private record Cell(int left, int right, Optional<StoredColumn> by) {}
+    /** One cell: the columns of the two sides whose product it sums, and the one other variable that they read. */
+    private record Cell(int left, int right, Optional<RecipeColumn> by) {}
 
     private final CheckedRows site;
     private final Snapshot snapshot;
@@ -54,10 +54,24 @@ final class OutcomeCounts {
                 .findFirst()
                 .filter(column -> read.size() == 1 && isOutcome(column))
                 .filter(column -> {
-                    Matrix values = valuesOf(List.of(flag), (_, row) -> valueOf(column, row), 2)
+                    Matrix values = valuesOf(List.of(flag), _ -> false, (_, row) -> valueOf(column, row), 2)
                             .get(flag);
                     return (values.get(0, 0) == 0) != (values.get(1, 0) == 0);
                 });
+    }
+
+    boolean mayBeCountedBy(RecipeColumn variable) {
+        return variable.stored().isPresent() || isScore(variable);
+    }
+
+    /** Only a model has coefficients. No formula of an analyst's has, so no label or cohort can pass for a band. */
+    private boolean isScore(RecipeColumn step) {
+        return site.screen().blursBands()
+                && step.step().cols() == 1
+                && step.step().variesByRow()
+                && !step.step().op().isLogical()
+                && RowExpr.inputsFirst(List.of(step.step())).stream().anyMatch(own -> own.op() instanceof RowOp.Product)
+                && step.storedBeneath().stream().noneMatch(this::isOutcome);
     }
 
     CountedClasses.Outcome of(StoredColumn outcome, SelectedRows rows) {
@@ -86,15 +100,15 @@ final class OutcomeCounts {
             return Optional.empty();
         }
         SelectedRows rows = site.divisions().of(fragment);
-        Set<StoredColumn> ofFilters = storedBeneath(rows.others());
-        List<StoredColumn> declared = Stream.concat(ofFilters.stream(), storedBeneath(fragment.operands()).stream())
+        List<StoredColumn> declared = Stream.concat(
+                        storedBeneath(rows.others()).stream(), storedBeneath(fragment.operands()).stream())
                 .filter(this::isOutcome)
                 .distinct()
                 .toList();
         if (declared.size() != 1 || !onlyTestsNumbers(fragment, rows, declared.getFirst())) {
             return Optional.empty();
         }
-        return cellsOf(fragment, ofFilters, declared.getFirst())
+        return cellsOf(fragment, rows, declared.getFirst())
                 .filter(_ -> site.divisions().objectionTo(rows.ofJob()).isEmpty())
                 .flatMap(cells -> Stream.of(rows.own(), rows.ofJob())
                         .distinct()
@@ -102,15 +116,17 @@ final class OutcomeCounts {
                         .findFirst());
     }
 
-    private Optional<List<Cell>> cellsOf(Fragment fragment, Set<StoredColumn> ofFilters, StoredColumn outcome) {
+    private Optional<List<Cell>> cellsOf(Fragment fragment, SelectedRows rows, StoredColumn outcome) {
+        Set<RecipeColumn> ofFilters = new HashSet<>();
+        rows.others().forEach(filter -> ofFilters.addAll(variablesOf(filter, 0)));
         List<RowExpr> sides = sidesOf(fragment);
         List<Cell> cells = new ArrayList<>();
         for (int left = 0; left < sides.getFirst().cols(); left++) {
             for (int right = 0; right < sides.getLast().cols(); right++) {
-                Set<StoredColumn> read = new HashSet<>(ofFilters);
-                read.addAll(RecipeColumn.of(sides.getFirst(), left).storedBeneath());
-                read.addAll(RecipeColumn.of(sides.getLast(), right).storedBeneath());
-                if (!read.remove(outcome) || read.size() > 1) {
+                Set<RecipeColumn> read = new HashSet<>(ofFilters);
+                read.addAll(variablesOf(sides.getFirst(), left));
+                read.addAll(variablesOf(sides.getLast(), right));
+                if (!read.remove(RecipeColumn.of(outcome.recipe(), 0)) || read.size() > 1) {
                     return Optional.empty();
                 }
                 cells.add(new Cell(left, right, read.stream().findFirst()));
@@ -119,38 +135,47 @@ final class OutcomeCounts {
         return Optional.of(cells);
     }
 
+    private List<RecipeColumn> variablesOf(RowExpr recipe, int column) {
+        return RecipeColumn.beneath(List.of(RecipeColumn.of(recipe, column)), this::isScore).stream()
+                .filter(this::mayBeCountedBy)
+                .toList();
+    }
+
     /** A term then changes only at its constants, so that a few values show what it is in every row. */
     private boolean onlyTestsNumbers(Fragment fragment, SelectedRows rows, StoredColumn outcome) {
-        Predicate<RecipeColumn> isNumber = step -> step.stored()
-                .filter(column -> !column.equals(outcome) && !column.hasLevelsIn(snapshot))
-                .isPresent();
+        Predicate<RecipeColumn> isNumber = step -> isScore(step)
+                || step.stored()
+                        .filter(column -> !column.equals(outcome) && !column.hasLevelsIn(snapshot))
+                        .isPresent();
         List<RecipeColumn> roots = Stream.concat(fragment.operands().stream(), rows.others().stream())
                 .flatMap(RecipeColumn::allOf)
                 .toList();
         return roots.stream().noneMatch(isNumber)
-                && RecipeColumn.beneath(roots, _ -> false).stream().allMatch(step -> switch (step.step()
-                        .op()) {
-                    case RowOp.Recall _, RowOp.RandomFold _, RowOp.HeldBy _ -> false;
-                    case RowOp op ->
-                        step.inputs().stream().noneMatch(isNumber)
-                                || (op.isLogical()
-                                        && step.inputs().stream()
-                                                .allMatch(input -> isNumber.test(input)
-                                                        || input.step().op() instanceof RowOp.Constant));
-                });
+                && RecipeColumn.beneath(roots, this::isScore).stream()
+                        .filter(step -> !isScore(step))
+                        .allMatch(step -> switch (step.step().op()) {
+                            case RowOp.Recall _, RowOp.RandomFold _, RowOp.HeldBy _ -> false;
+                            case RowOp op ->
+                                step.inputs().stream().noneMatch(isNumber)
+                                        || (op.isLogical()
+                                                && step.inputs().stream()
+                                                        .allMatch(input -> isNumber.test(input)
+                                                                || input.step().op() instanceof RowOp.Constant));
+                        });
     }
 
     private Optional<Verdict> answerIn(
             Division division, Fragment fragment, SelectedRows rows, List<Cell> cells, StoredColumn outcome) {
         CountedClasses classes = new CountedClasses(List.of(), Optional.of(of(outcome, rows)));
-        Map<Optional<StoredColumn>, CertifiedGroups> certified = new HashMap<>();
+        Map<Optional<RecipeColumn>, CertifiedGroups> certified = new HashMap<>();
         cells.stream()
                 .map(Cell::by)
                 .distinct()
                 .forEach(by -> site.certificates()
                         .of(site.subjectOf(
-                                by.map(StoredColumn::recipe).orElse(RowExpr.ONE),
-                                by.flatMap(column -> Codes.of(column.declarationIn(snapshot))),
+                                by.map(RecipeColumn::recipe).orElse(RowExpr.ONE),
+                                by.flatMap(RecipeColumn::stored)
+                                        .flatMap(column -> Codes.of(column.declarationIn(snapshot))),
                                 division,
                                 classes))
                         .ifPresent(groups -> certified.put(by, groups)));
@@ -169,14 +194,15 @@ final class OutcomeCounts {
                 .toList();
         List<RowExpr> sides = sidesOf(fragment);
         List<RowExpr> recipes = Stream.concat(sides.stream(), filters.stream()).toList();
-        Map<Optional<StoredColumn>, List<Point>> points = new HashMap<>();
+        Map<Optional<RecipeColumn>, List<Point>> points = new HashMap<>();
         certified.forEach((by, groups) -> points.put(by, groups.pointsFor(recipes)));
         int most = points.values().stream().mapToInt(List::size).max().orElseThrow();
         Map<RowExpr, Matrix> values = valuesOf(
                 recipes,
+                step -> points.containsKey(Optional.of(new RecipeColumn(step, 0))),
                 (column, row) -> {
                     List<Point> own = points.getOrDefault(Optional.of(column), List.of(new Point(0, 0)));
-                    return column.equals(outcome)
+                    return column.stored().equals(Optional.of(outcome))
                             ? valueOf(outcome, row / most)
                             : own.get(row % most % own.size()).value();
                 },
@@ -219,21 +245,19 @@ final class OutcomeCounts {
                         .judge(fragment.resultRows(), fragment.resultCols(), counts, !kinds.contains(1)));
     }
 
-    /** On made-up rows. */
+    /** On made-up rows, whose cells are those of the stored columns and of the scores. */
     private static Map<RowExpr, Matrix> valuesOf(
-            List<RowExpr> recipes, ToDoubleBiFunction<StoredColumn, Integer> cellOf, int rows) {
+            List<RowExpr> recipes,
+            Predicate<RowExpr> isScore,
+            ToDoubleBiFunction<RecipeColumn, Integer> cellOf,
+            int rows) {
         return PlainEvaluator.values(
                 recipes,
-                ColumnReader::isRead,
+                isScore.or(ColumnReader::isRead),
                 step -> {
-                    List<Optional<StoredColumn>> columns =
-                            RecipeColumn.allOf(step).map(RecipeColumn::stored).toList();
+                    List<RecipeColumn> columns = RecipeColumn.allOf(step).toList();
                     double[] cells = new double[rows * step.cols()];
-                    Arrays.setAll(
-                            cells,
-                            at -> columns.get(at % step.cols())
-                                    .map(column -> cellOf.applyAsDouble(column, at / step.cols()))
-                                    .orElse(0.0));
+                    Arrays.setAll(cells, at -> cellOf.applyAsDouble(columns.get(at % step.cols()), at / step.cols()));
                     return new Matrix(rows, step.cols(), cells);
                 },
                 rows);

@@ -96,6 +96,11 @@ final class ProcedureShapes implements Screen {
     }
 
     @Override
+    public boolean blursBands() {
+        return splits.isPresent() && signature.blursBands();
+    }
+
+    @Override
     public Optional<Verdict> objectionTo(Fragment fragment, Set<RowExpr> mustBeOpen) {
         List<RowExpr> nodes = RowExpr.inputsFirst(fragment.roots());
         boolean premise = Bound.countedBy(fragment).isPresent()

@@ -50,6 +50,11 @@ public interface Screen {
         return Optional.empty();
     }
 
+    /** Whether the script is the library's, and lets the analyst see counts by a score's bands only once they are blurred. */
+    default boolean blursBands() {
+        return false;
+    }
+
     record Shut(Refusal refusal) implements Screen {
         @Override
         public Optional<Verdict> objectionTo(Fragment fragment, Set<RowExpr> mustBeOpen) {

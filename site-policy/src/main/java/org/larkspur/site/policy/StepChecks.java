@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.groups.GroupList;
+import org.larkspur.gate.Cleared;
 import org.larkspur.gate.PartRules;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.Verdict;
@@ -79,7 +81,24 @@ final class StepChecks {
         for (Snapshot rows : isGuarded ? step.snapshot().withEachLender() : List.of(step.snapshot())) {
             ruled = ruled.thenCompose(_ -> checkAgainst(rows));
         }
+        for (int i = 0; i < rulings.length; i++) {
+            int position = i;
+            if (step.work().hasCheckOf(step.work().fragments().get(position))) {
+                ruled = ruled.thenCompose(_ -> confirmCount(position));
+            }
+        }
         return ruled.thenCompose(_ -> scan.apply(admitted())).thenApply(this::verdictsAfter);
+    }
+
+    /** A score is rounded, so a count by its bands is checked like any sum, though the certified groups gave it. */
+    private CompletableFuture<?> confirmCount(int position) {
+        if (!(rulings[position] instanceof Ruling.Decided(Cleared count))) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Work own = step.work().part(List.of(step.work().fragments().get(position)), Set.of());
+        return evaluator
+                .confirm(requestOn(step.snapshot()), own, count)
+                .thenAccept(verdict -> rulings[position] = new Ruling.Decided(verdict));
     }
 
     private void checkRecipes() {
@@ -178,8 +197,7 @@ final class StepChecks {
                 if (fragment instanceof Fragment.Groups asked) {
                     lists.answer(asked).ifPresent(ruling -> found.put(i, ruling));
                 } else {
-                    Optional<Verdict> count =
-                            step.isOfExchange() || hasRangeCheck(i) ? Optional.empty() : outcomes.answer(fragment);
+                    Optional<Verdict> count = step.isOfExchange() ? Optional.empty() : outcomes.answer(fragment);
                     count.ifPresentOrElse(
                             own -> found.put(i, unlessRefused(own, fragment, judge)), () -> sums.put(i, fragment));
                 }
@@ -211,11 +229,6 @@ final class StepChecks {
                 .findFirst()
                 .map(objection -> Ruling.refusing(objection.refusal()))
                 .orElse(new Ruling.Decided(count));
-    }
-
-    private boolean hasRangeCheck(int position) {
-        Fragment asked = step.work().fragments().get(position);
-        return step.work().checks().stream().anyMatch(check -> check.fragment().equals(asked));
     }
 
     private Work admitted() {

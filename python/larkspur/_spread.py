@@ -1,0 +1,43 @@
+"""Sums of a model's predictions, estimated from its rows in bands where some site refuses the sums themselves."""
+
+from statistics import NormalDist
+from typing import NamedTuple
+
+import numpy as np
+
+from ._labels import Matrix
+
+POINTS_OF_A_BAND = 256
+
+_normal_scores = np.vectorize(NormalDist().inv_cdf, otypes=[float])
+
+
+class Spread(NamedTuple):
+    """What bands.dml writes of each band: its predictions lie above `lower`, and up to `upper`."""
+
+    lower: Matrix
+    upper: Matrix
+    counts: Matrix
+
+    def sums_of_lowest(self, rows: Matrix) -> tuple[Matrix, Matrix]:
+        """The sum of so many of the lowest predictions, and the most by which it is off. Both are NaN with under three bands."""
+        lower, upper = np.clip(self.lower, 0, 1), np.clip(self.upper, 0, 1)
+        estimate, least, most = (
+            np.interp(rows, np.cumsum([0, *self.counts]), np.cumsum([0, *(self.counts * each)]))
+            for each in (self._means(lower, upper), lower, upper)
+        )
+        return estimate, np.maximum(estimate - least, most - estimate)
+
+    def _means(self, lower: Matrix, upper: Matrix) -> Matrix:
+        """Takes the log-odds as normal between two edges, and beyond the outer ones."""
+        shares = np.cumsum([0, *self.counts]) / max(self.counts.sum(), 1)
+        is_inner = (upper[:-1] > 0) & (upper[:-1] < 1)
+        edges, known = upper[:-1][is_inner], _normal_scores(shares[1:-1][is_inner])
+        if len(edges) < 2:
+            return np.full_like(lower, np.nan)
+        odds = np.log(edges / (1 - edges))
+        wanted = _normal_scores(shares[:-1, None] + np.outer(np.diff(shares), (np.arange(POINTS_OF_A_BAND) + 0.5) / POINTS_OF_A_BAND))
+        beyond = (wanted - np.clip(wanted, known[0], known[-1])) * (odds[-1] - odds[0]) / (known[-1] - known[0])
+        predictions = 1 / (1 + np.exp(-np.interp(wanted, known, odds) - beyond))
+        means: Matrix = np.clip(predictions, lower[:, None], upper[:, None]).mean(axis=1)
+        return means
