@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from ._labels import Matrix
+from ._spread import normal_scores, normal_shares, scores_within
 
 
 class Bands(NamedTuple):
@@ -43,9 +44,22 @@ UNKNOWN = Bounded(np.nan, 0, 1)
 def auc(bands: Bands) -> Bounded:
     """Within a band, the events may lie above all its non-events or below them, unless all tie."""
     events, non_events = _shares(bands)
-    value = float(events @ (np.cumsum(non_events) - non_events / 2))
+    middles = np.cumsum(non_events) - non_events / 2
+    middle, value = float(events @ middles), float(events @ np.where(bands.tied, middles, _ranks(events, non_events, middles)))
     doubt = float(events @ (non_events * (1 - bands.tied))) / 2
-    return Bounded(value, value - doubt, value + doubt)
+    return Bounded(value, middle - doubt, middle + doubt)
+
+
+def _ranks(events: Matrix, non_events: Matrix, middles: Matrix) -> Matrix:
+    """The mean share of non-events below each band's events. The ROC curve is taken as binormal between edges: a chord would lie under it."""
+    below = np.maximum.accumulate(np.cumsum([events, non_events], axis=1), axis=1)
+    known = normal_scores(below[:, (abs(below - 0.5) < 0.5 - 1e-9).all(axis=0)])
+    if not known.size:
+        return middles
+    wanted = scores_within(events)
+    ranks = normal_shares(wanted + np.interp(wanted, known[0], known[1] - known[0])).mean(axis=1)
+    within: Matrix = np.clip(ranks, middles - non_events / 2, middles + non_events / 2)
+    return within
 
 
 def ks(bands: Bands) -> Bounded:

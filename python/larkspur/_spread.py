@@ -9,7 +9,15 @@ from ._labels import Matrix
 
 POINTS_OF_A_BAND = 256
 
-_normal_scores = np.vectorize(NormalDist().inv_cdf, otypes=[float])
+normal_scores = np.vectorize(NormalDist().inv_cdf, otypes=[float])
+normal_shares = np.vectorize(NormalDist().cdf, otypes=[float])
+
+
+def scores_within(shares: Matrix) -> Matrix:
+    """A row of normal scores for each band, evenly spread over its share of the rows."""
+    steps = np.outer(shares, (np.arange(POINTS_OF_A_BAND) + 0.5) / POINTS_OF_A_BAND)
+    scores: Matrix = normal_scores(np.clip((np.cumsum(shares) - shares)[:, None] + steps, 1e-12, 1 - 1e-12))
+    return scores
 
 
 class Spread(NamedTuple):
@@ -30,13 +38,13 @@ class Spread(NamedTuple):
 
     def _means(self, lower: Matrix, upper: Matrix) -> Matrix:
         """Takes the log-odds as normal between two edges, and beyond the outer ones."""
-        shares = np.cumsum([0, *self.counts]) / max(self.counts.sum(), 1)
+        shares = self.counts / max(self.counts.sum(), 1)
         is_inner = (upper[:-1] > 0) & (upper[:-1] < 1)
-        edges, known = upper[:-1][is_inner], _normal_scores(shares[1:-1][is_inner])
+        edges, known = upper[:-1][is_inner], normal_scores(np.cumsum(shares)[:-1][is_inner])
         if len(edges) < 2:
             return np.full_like(lower, np.nan)
         odds = np.log(edges / (1 - edges))
-        wanted = _normal_scores(shares[:-1, None] + np.outer(np.diff(shares), (np.arange(POINTS_OF_A_BAND) + 0.5) / POINTS_OF_A_BAND))
+        wanted = scores_within(shares)
         beyond = (wanted - np.clip(wanted, known[0], known[-1])) * (odds[-1] - odds[0]) / (known[-1] - known[0])
         predictions = 1 / (1 + np.exp(-np.interp(wanted, known, odds) - beyond))
         means: Matrix = np.clip(predictions, lower[:, None], upper[:, None]).mean(axis=1)

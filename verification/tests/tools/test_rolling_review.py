@@ -27,7 +27,10 @@ DECEMBER, JANUARY = MONTH_ENDS[:2]
 
 
 def export(folder, lender, day):
-    return write(folder / lender, BOOK.export(lender, day)[["issued", "rate", "home", "purpose", "amount", "bad"]])
+    """The branches have all but closed since July, so that their loans share a bin with all the others."""
+    loans = BOOK.export(lender, day)[["issued", "rate", "home", "purpose", "amount", "bad"]]
+    is_of_branch = loans.index % (loans.issued < "2024-07-01").map({True: 2, False: 400}) == 0
+    return write(folder / lender, loans.assign(channel=is_of_branch.map({True: "branch", False: "web"})))
 
 
 @pytest.fixture(scope="module")
@@ -66,10 +69,12 @@ def january(cluster, model, card, tmp_path_factory):
     assert list(model.client.freshness("loans")["all"]) == [JANUARY, JANUARY, DECEMBER]
 
 
-def test_an_index_that_is_refused_does_not_cost_the_default_rate(model):
+def test_an_index_that_is_refused_does_not_cost_the_default_rate(cluster):
+    client = larkspur.connect(cluster.folder).where_able()
+    model = larkspur.LogisticRegression(encoding="woe", client=client).fit("loans", "bad", ["rate", "channel"])
     last = 'issued >= "2024-10-01"'
-    found = model.monitor("loans", "bad", baseline='issued < "2024-07-01"', by="issued", where=last, bins=200)
-    assert found.attrs["left_out"] == [SMALL] and "psi rate: " in found.reason.item() and found["psi rate"].isna().item()
+    found = model.monitor("loans", "bad", baseline='issued < "2024-07-01"', by="issued", where=last)
+    assert found.attrs["left_out"] == [SMALL] and found.reason.item().startswith("psi channel")
     assert found.default_rate.item() == pytest.approx(BOOK.pooled(dict.fromkeys(LARGE, DECEMBER)).query(last).bad.mean(), rel=1e-9)
 
 
@@ -107,7 +112,7 @@ def test_a_scorecard_still_gets_its_cutoffs(card, scored, exposure):
 def test_and_its_validation(card, scored):
     found, auc = card.validate("loans", "bad"), roc_auc_score(scored.bad, scored.p)
     assert (found.rows, found.events) == (len(scored), scored.bad.sum())
-    assert found.auc_bounds[0] <= auc <= found.auc_bounds[1] and found.auc == pytest.approx(auc, abs=0.015)
+    assert found.auc_bounds[0] <= auc <= found.auc_bounds[1] and found.auc == pytest.approx(auc, abs=0.008)
 
 
 @known_issue("K71: past quarters hold the view by date back", "the new month is not served")
