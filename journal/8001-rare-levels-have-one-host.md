@@ -1,4 +1,4 @@
-# 8001: Rare levels join one fixed common level
+# 8001: Rare levels join a common level at one end
 
 Component: disclosure. Status: current.
 
@@ -10,9 +10,11 @@ Rare levels that are too few together joined the common level nearest to the fir
 | Each rare level joins its own nearest | a stratum in which the two are enough together still chains their hosts |
 | The smallest common level | best for a model, but two levels of equal size would swap between strata, and merge |
 | The first common level | a rare worst grade would join the best |
-| **The last common level** | chosen. Of the levels that are common everywhere, only the last can get company. `(other)` and a rare worst grade go where they went. A flag's gaps stay with its 0 |
+| Always the common level before it, with no pool | never chains, but a column of states loses its bin for the small ones, and the large ones absorb them by the alphabet |
+| Always the last common level | built first. It never chains, but a rare best grade joins the worst, and so do a few gaps |
+| **The last, or the first if gaps or the first level are among them** | chosen. Only a pool that begins in the middle changes, and at most the two outer common levels can chain (C48) |
 
-**The price.** A rare first grade joins the last, unless the owner orders the schema's levels otherwise. A model with a bin of the old kind loses its exact sums.
+**The price.** A rare grade in the middle joins the last. A model with a bin of the old kind loses its exact sums.
 And sums from before and after the upgrade can differ by one lender's few rare rows, which the changelog says. No rule that parts the two levels can keep the old pools.
 
 ## `check` and a cohort's classes

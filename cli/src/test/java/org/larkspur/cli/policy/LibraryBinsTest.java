@@ -36,6 +36,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.cli.policy.Lender.Loan;
 import org.larkspur.language.Progress;
 import org.larkspur.site.policy.JobScript;
+import org.larkspur.testing.KnownIssue;
 
 class LibraryBinsTest {
     private static final RowExpr LOANS = RowExpr.source(new DatasetName("loans"), 5);
@@ -67,11 +68,10 @@ class LibraryBinsTest {
 
         assertThat(incomeIn(test(LOANS.select(1), BinaryOp.LESS_OR_EQUAL, 1200), north))
                 .isInstanceOf(Cells.class);
-        assertThat(incomeIn(barge.zip(BinaryOp.OR, test(homes, BinaryOp.EQUAL, 6)), north))
-                .isInstanceOf(Cells.class);
+        assertThat(incomeIn(test(homes, BinaryOp.LESS_OR_EQUAL, 2), north)).isInstanceOf(Cells.class);
         assertThat(List.of(
                         test(LOANS.select(1), BinaryOp.LESS_OR_EQUAL, 1210),
-                        test(homes, BinaryOp.EQUAL, 6),
+                        test(homes, BinaryOp.EQUAL, 2),
                         barge.zip(BinaryOp.OR, test(homes, BinaryOp.EQUAL, 3))))
                 .map(bin -> incomeIn(bin, north))
                 .containsOnly(Refusal.CLOSE_BINS);
@@ -144,6 +144,23 @@ class LibraryBinsTest {
         assertThat(north.released.get("income")).hasSize(common.length);
         Consortium.run("means", args, List.of(north));
         north.assertCellsDifferByNoneOrEnough();
+    }
+
+    @Test
+    @KnownIssue(
+            value = "C48: the pools of the first and the last level can chain",
+            symptom = "bins of four common levels")
+    void norDoThoseWhoseRareLevelsLieAtBothEnds() throws IOException {
+        home = row -> row < 20 ? 0 : row < 30 ? 5 : 1 + random.nextInt(4);
+        Lender north = open("north", 2000);
+        home = row -> row < 20 ? 5 : random.nextInt(5);
+        open("south", 3000);
+
+        Consortium.run("means", Map.of("data", "loans", "columns", "income", "by", "home"), lenders);
+
+        assertThat(north.released.get("income").size())
+                .as("bins of four common levels")
+                .isEqualTo(4);
     }
 
     @Test
