@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 
 UNDECLARED = ("UNDECLARED_COHORT", "UNDECLARED_COLUMN", "UNDECLARED_WEIGHT")
 
-ONE_BIN = {"encodings": "1", "bins": "1", "merge_levels": True}
+ONE_BIN: dict[str, Any] = {"encodings": "1", "bins": "1", "merge_levels": True}
 """With these `prepare` asks next to nothing of its column."""
 
 

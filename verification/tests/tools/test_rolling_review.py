@@ -74,7 +74,7 @@ def test_an_index_that_is_refused_does_not_cost_the_default_rate(cluster):
     model = larkspur.LogisticRegression(encoding="woe", client=client).fit("loans", "bad", ["rate", "channel"])
     last = 'issued >= "2024-10-01"'
     found = model.monitor("loans", "bad", baseline='issued < "2024-07-01"', by="issued", where=last)
-    assert found.attrs["left_out"] == [SMALL] and found.reason.item().startswith("psi channel")
+    assert found.attrs["left_out"] == [SMALL] and "psi channel: " in found.reason.item()
     assert found.default_rate.item() == pytest.approx(BOOK.pooled(dict.fromkeys(LARGE, DECEMBER)).query(last).bad.mean(), rel=1e-9)
 
 
