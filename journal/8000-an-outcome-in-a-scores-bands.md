@@ -1,8 +1,8 @@
-# 8000: An outcome is counted in a score's bands, and a refused sum is estimated
+# An outcome is counted in a score's bands, and a refused sum is estimated
 
 Component: disclosure. Status: current.
 
-**The problem.** After an ordinary month `cutoffs`, and a scorecard's `validate`, were refused (K70, [7950](7950-does-honest-work-still-pass.md)).
+**The problem.** After an ordinary month `cutoffs`, and a scorecard's `validate`, were refused (K70, [7950](7950-honest-work-after-the-new-rules.md)).
 We repeated it on `rolling_book` at 250,000 rows: lenders of 80,000, 60,000, 30,000 and 12,500 loans, `bad` declared, a scorecard of six columns, and two months published. It had two causes.
 
 1. A band of a score needed 50 *changed* defaults, and a view moves on with 50 to 105 in all. So there was one band. Even in December the smallest lender left three cut-offs, and none by `term`.

@@ -1,4 +1,4 @@
-# 8001: Rare levels join a common level at one end
+# Rare levels join a common level at one end
 
 Component: disclosure. Status: current.
 

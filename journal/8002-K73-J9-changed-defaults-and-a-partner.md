@@ -1,8 +1,8 @@
-# 8002: The secret count knows a version's new loans, but not its other changes
+# The secret count knows a version's new loans, but not its other changes
 
 Component: disclosure. Status: record.
 
-**K73.** In [7950](7950-does-honest-work-still-pass.md) a bureau model's `validate` was refused after two months, as `FEW_SHARED_ROWS`, at the lender of 30,000 loans. We got the same.
+**K73.** In [7950](7950-honest-work-after-the-new-rules.md) a bureau model's `validate` was refused after two months, as `FEW_SHARED_ROWS`, at the lender of 30,000 loans. We got the same.
 The partner's sets are cut into a range's old and new rows, and each class of the label must share none or 50 with each. That lender had waited two months, and one of its new loans had defaulted meanwhile. The larger ones served monthly, and had none.
 A lender's own rule is met by defaults that arrive, mature or leave. The secret count sees only those that arrive.
 

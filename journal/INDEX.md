@@ -416,9 +416,9 @@
 - [7401](7401-one-rule-for-two-columns-bins.md) One rule for two columns' bins
 - [7402](7402-a-shape-is-judged-once.md) A sum's shape is judged once
 - [7900](7900-probing-the-new-rules.md) Probing the rules for versions, products and cut-offs *(record)*
-- [8000](8000-an-outcome-in-a-scores-bands.md) 8000: An outcome is counted in a score's bands, and a refused sum is estimated
-- [8001](8001-rare-levels-have-one-host.md) 8001: Rare levels join a common level at one end
-- [8002](8002-K73-J9-changed-defaults-and-a-partner.md) 8002: The secret count knows a version's new loans, but not its other changes *(record)*
+- [8000](8000-an-outcome-in-a-scores-bands.md) An outcome is counted in a score's bands, and a refused sum is estimated
+- [8001](8001-rare-levels-have-one-host.md) Rare levels join a common level at one end
+- [8002](8002-K73-J9-changed-defaults-and-a-partner.md) The secret count knows a version's new loans, but not its other changes *(record)*
 
 ## The library and the Python client (`library`)
 
