@@ -36,6 +36,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.cli.policy.Lender.Loan;
 import org.larkspur.language.Progress;
 import org.larkspur.site.policy.JobScript;
+import org.larkspur.testing.KnownIssue;
 
 class LibraryBinsTest {
     private static final RowExpr LOANS = RowExpr.source(new DatasetName("loans"), 5);
@@ -127,6 +128,39 @@ class LibraryBinsTest {
 
         north.assertCellsDifferByNoneOrEnough();
         assertThat(north.released.get("income")).hasSize(6);
+    }
+
+    /** North has a few boats, and south a few tents. */
+    @Test
+    void lendersWithOtherRareLevelsJoinNoTwoCommonOnes() throws IOException {
+        int[] common = {0, 2, 3, 4};
+        home = row -> row < 28 ? 1 : row < 34 ? 5 : common[random.nextInt(4)];
+        Lender north = open("north", 2000);
+        home = row -> row < 90 ? 1 : row < 105 ? 5 : common[random.nextInt(4)];
+        open("south", 3000);
+        Map<String, Object> args = Map.of("data", "loans", "columns", "income", "by", "home");
+
+        Consortium.run("means", args, lenders);
+        assertThat(north.released.get("income")).hasSize(common.length);
+        Consortium.run("means", args, List.of(north));
+        north.assertCellsDifferByNoneOrEnough();
+    }
+
+    @Test
+    @KnownIssue(
+            value = "C48: the pools of the first and the last level can chain",
+            symptom = "bins of four common levels")
+    void norDoThoseWhoseRareLevelsLieAtBothEnds() throws IOException {
+        home = row -> row < 20 ? 0 : row < 30 ? 5 : 1 + random.nextInt(4);
+        Lender north = open("north", 2000);
+        home = row -> row < 20 ? 5 : random.nextInt(5);
+        open("south", 3000);
+
+        Consortium.run("means", Map.of("data", "loans", "columns", "income", "by", "home"), lenders);
+
+        assertThat(north.released.get("income").size())
+                .as("bins of four common levels")
+                .isEqualTo(4);
     }
 
     @Test
