@@ -16,6 +16,8 @@ import org.larkspur.site.store.Table;
  * the panels of their products. Consumers that read the same tables share these.
  */
 public final class BufferNeeds {
+    private static final int FEWEST_WIDE_CURVES = 128;
+
     private final Set<Table> tables = Collections.newSetFromMap(new IdentityHashMap<>(4));
     /** Tables of one width take each other's buffers, so if one has a panel then all may. */
     private final Set<Integer> widthsWithPanels = new HashSet<>();
@@ -113,6 +115,11 @@ public final class BufferNeeds {
             bytes += blockBytes(table.cols()) + (hasPanel(table.cols()) ? panelBytes(table.cols()) : 0);
         }
         return bytes;
+    }
+
+    /** Whether decoding the rows and computing their curves costs more than most consumers do with them. */
+    public boolean hasWideCurves() {
+        return derivedCols >= FEWEST_WIDE_CURVES;
     }
 
     /** One for each table. */

@@ -197,12 +197,13 @@ public final class SharedScan implements Scan {
     private void enqueue(ScanTask task, CohortName rows) {
         // Where the disk sets the pace, arithmetic counts for less, and more jobs share a level and its reading.
         long cost = (long) (task.flopsPerRow / meter.slownessOfReading());
+        ServiceLevel earliest = task.footprint.hasWideCurves() ? ServiceLevel.WIDE : ServiceLevel.BRIEF;
         lock.lock();
         try {
             if (closed) {
                 throw new CancellationException();
             }
-            admit(new ScheduledPass(task, policy.enter(task.request.chargedTo(), rows, cost)));
+            admit(new ScheduledPass(task, policy.enter(task.request.chargedTo(), rows, cost, earliest)));
             changed.signalAll();
         } finally {
             lock.unlock();

@@ -93,9 +93,15 @@ public final class SharingPolicy<J> {
      * @param table equal for passes that can share their reading
      */
     public Place<J> enter(Optional<J> job, Object table, long flopsPerRow) {
+        return enter(job, table, flopsPerRow, ServiceLevel.BRIEF);
+    }
+
+    /** @param earliest the level before which it may not go, however little its job has had */
+    Place<J> enter(Optional<J> job, Object table, long flopsPerRow, ServiceLevel earliest) {
         forgetOld();
         long cost = Math.max(LEAST_COST, flopsPerRow);
-        ServiceLevel level = job.isPresent() ? charge(job.get(), cost) : levelOfSharedTable(cost);
+        ServiceLevel earned = job.isPresent() ? charge(job.get(), cost) : levelOfSharedTable(cost);
+        ServiceLevel level = earned.compareTo(earliest) < 0 ? earliest : earned;
         Lane lane = lanes.computeIfAbsent(new LaneName(table, level), _ -> new Lane(level));
         lane.costPresent += cost;
         return new Place<>(job, lane, cost);
