@@ -33,6 +33,10 @@ final class CircularScan {
         return lane;
     }
 
+    int size() {
+        return passes.size();
+    }
+
     boolean isEmpty() {
         return passes.isEmpty();
     }

@@ -2,6 +2,7 @@ package org.larkspur.site.scheduler;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -366,15 +367,16 @@ public final class SharedScan implements Scan {
         }
     }
 
+    /** It joins the most passes that it can, so a reader that was added while a block took long ends with its first few. */
     private void join(ScheduledPass pass) {
-        for (CircularScan circularScan : circularScans) {
-            if (circularScan.accepts(pass, buffers.limit()) && !isOverdue(circularScan)) {
-                circularScan.add(pass);
-                return;
-            }
-        }
-        circularScans.add(new CircularScan(pass.place().lane()));
-        circularScans.getLast().add(pass);
+        circularScans.stream()
+                .filter(circularScan -> circularScan.accepts(pass, buffers.limit()) && !isOverdue(circularScan))
+                .max(Comparator.comparingInt(CircularScan::size))
+                .orElseGet(() -> {
+                    circularScans.add(new CircularScan(pass.place().lane()));
+                    return circularScans.getLast();
+                })
+                .add(pass);
     }
 
     private boolean isOverdue(CircularScan circularScan) {
