@@ -8,7 +8,8 @@ import java.nio.ByteOrder;
 import java.util.List;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.VectorShuffle;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorSpecies;
 import org.larkspur.algebra.rows.PreparedColumn;
 
 /**
@@ -20,6 +21,12 @@ public final class ColumnPreparer {
     public static final double GAP = Double.longBitsToDouble(0x7ff8_0000_0000_6a95L);
 
     public static final int OVERRUN = LANES;
+
+    /** So many rows go to an array for little more each than any larger number. */
+    public static final int ROWS_TOGETHER = 4;
+
+    /** Lanes are ordered by their halves, for which AVX2 has an instruction. */
+    private static final VectorSpecies<Integer> HALVES = SPECIES.withLanes(int.class);
 
     /** So many rows are taken with a vector's numbers in registers. */
     private static final int ROWS_AT_ONCE = 48;
@@ -36,7 +43,7 @@ public final class ColumnPreparer {
     private final int[] starts;
 
     private final int[] places;
-    private final VectorShuffle<Double>[] orders;
+    private final int[] orders;
     private final double[] numbers;
     private final int[] positions;
     private final List<PreparedColumn> columns;
@@ -55,7 +62,6 @@ public final class ColumnPreparer {
      * @param positions for each column, the panel's. They are quickest in rising order
      * @param first the place of the first column in a row that is written
      */
-    @SuppressWarnings("unchecked")
     public ColumnPreparer(int[] positions, List<PreparedColumn> columns, int first) {
         this.positions = positions;
         this.columns = columns;
@@ -66,17 +72,18 @@ public final class ColumnPreparer {
         int[] firsts = firstsOfVectors(positions);
         starts = new int[firsts.length - 1];
         places = new int[starts.length];
-        orders = (VectorShuffle<Double>[]) new VectorShuffle<?>[starts.length];
+        orders = new int[2 * LANES * starts.length];
         numbers = new double[NUMBERS * starts.length];
         for (int vector = 0; vector < starts.length; vector++) {
             starts[vector] = positions[firsts[vector]] / LANES * LANES;
             places[vector] = first + firsts[vector];
-            int[] order = new int[LANES];
             for (int lane = 0; lane < LANES; lane++) {
                 int index = Math.min(firsts[vector] + lane, firsts[vector + 1] - 1);
                 PreparedColumn column = columns.get(index);
                 int at = vector * NUMBERS + lane;
-                order[lane] = positions[index] - starts[vector];
+                int half = 2 * (vector * LANES + lane);
+                orders[half] = 2 * (positions[index] - starts[vector]);
+                orders[half + 1] = orders[half] + 1;
                 numbersAt[index] = at;
                 numbers[at + LOW] = column.low();
                 numbers[at + HIGH] = column.high();
@@ -84,7 +91,6 @@ public final class ColumnPreparer {
                 numbers[at + SHIFT] = column.shift();
                 numbers[at + SCALE] = column.scale();
             }
-            orders[vector] = VectorShuffle.fromArray(SPECIES, order, 0);
         }
     }
 
@@ -102,33 +108,90 @@ public final class ColumnPreparer {
 
     /** Takes the panel's rows that are listed from {@code from} on. The first goes to {@code at}, and each next a stride on. */
     public void prepare(RowPanel curves, int[] rows, int from, int count, double[] out, int at, int stride) {
-        for (int top = 0; top < count; top += ROWS_AT_ONCE) {
-            int end = Math.min(count, top + ROWS_AT_ONCE);
-            for (int vector = 0; vector < starts.length; vector++) {
-                prepare(curves, rows, from + top, from + end, vector, out, at + top * stride, stride);
-            }
+        int done = 0;
+        for (; done + ROWS_TOGETHER <= count; done += ROWS_TOGETHER) {
+            prepareFour(curves, rows, from + done, out, at + done * stride, stride);
+        }
+        for (; done < count; done++) {
+            prepareOne(curves, rows[from + done], out, at + done * stride);
         }
     }
 
-    private void prepare(RowPanel curves, int[] rows, int from, int to, int vector, double[] out, int at, int stride) {
-        DoubleVector low = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + LOW);
-        DoubleVector high = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + HIGH);
-        DoubleVector fill = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + FILL);
-        DoubleVector shift = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SHIFT);
-        DoubleVector scale = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SCALE);
-        VectorShuffle<Double> order = orders[vector];
+    /** It runs along the rows, so that the processor fetches ahead in a panel that has left its cache ({@code journal/8302}). */
+    private void prepareFour(RowPanel curves, int[] rows, int from, double[] out, int at, int stride) {
         MemorySegment cells = curves.cells();
-        int start = starts[vector];
-        for (int i = from, place = at + places[vector]; i < to; i++, place += stride) {
-            DoubleVector x = Lanes.load(cells, curves.offsetOf(rows[i]), start).rearrange(order);
+        long rowA = curves.offsetOf(rows[from]);
+        long rowB = curves.offsetOf(rows[from + 1]);
+        long rowC = curves.offsetOf(rows[from + 2]);
+        long rowD = curves.offsetOf(rows[from + 3]);
+        for (int vector = 0; vector < starts.length; vector++) {
+            IntVector order = IntVector.fromArray(HALVES, orders, 2 * LANES * vector);
+            int start = starts[vector];
+            DoubleVector a = order.selectFrom(Lanes.load(cells, rowA, start).reinterpretAsInts())
+                    .reinterpretAsDoubles();
+            DoubleVector b = order.selectFrom(Lanes.load(cells, rowB, start).reinterpretAsInts())
+                    .reinterpretAsDoubles();
+            DoubleVector c = order.selectFrom(Lanes.load(cells, rowC, start).reinterpretAsInts())
+                    .reinterpretAsDoubles();
+            DoubleVector d = order.selectFrom(Lanes.load(cells, rowD, start).reinterpretAsInts())
+                    .reinterpretAsDoubles();
             if (floors) {
+                DoubleVector low = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + LOW);
+                a = a.blend(low, a.lt(low));
+                b = b.blend(low, b.lt(low));
+                c = c.blend(low, c.lt(low));
+                d = d.blend(low, d.lt(low));
+            }
+            if (caps) {
+                DoubleVector high = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + HIGH);
+                a = a.blend(high, high.lt(a));
+                b = b.blend(high, high.lt(b));
+                c = c.blend(high, high.lt(c));
+                d = d.blend(high, high.lt(d));
+            }
+            DoubleVector fill = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + FILL);
+            DoubleVector shift = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SHIFT);
+            DoubleVector scale = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SCALE);
+            int place = at + places[vector];
+            a.blend(fill, a.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES))
+                    .sub(shift)
+                    .mul(scale)
+                    .intoArray(out, place);
+            b.blend(fill, b.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES))
+                    .sub(shift)
+                    .mul(scale)
+                    .intoArray(out, place + stride);
+            c.blend(fill, c.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES))
+                    .sub(shift)
+                    .mul(scale)
+                    .intoArray(out, place + 2 * stride);
+            d.blend(fill, d.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES))
+                    .sub(shift)
+                    .mul(scale)
+                    .intoArray(out, place + 3 * stride);
+        }
+    }
+
+    private void prepareOne(RowPanel curves, int row, double[] out, int at) {
+        MemorySegment cells = curves.cells();
+        long offset = curves.offsetOf(row);
+        for (int vector = 0; vector < starts.length; vector++) {
+            DoubleVector x = IntVector.fromArray(HALVES, orders, 2 * LANES * vector)
+                    .selectFrom(Lanes.load(cells, offset, starts[vector]).reinterpretAsInts())
+                    .reinterpretAsDoubles();
+            if (floors) {
+                DoubleVector low = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + LOW);
                 x = x.blend(low, x.lt(low));
             }
             if (caps) {
+                DoubleVector high = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + HIGH);
                 x = x.blend(high, high.lt(x));
             }
-            x = x.blend(fill, x.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES));
-            x.sub(shift).mul(scale).intoArray(out, place);
+            DoubleVector fill = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + FILL);
+            x.blend(fill, x.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES))
+                    .sub(DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SHIFT))
+                    .mul(DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SCALE))
+                    .intoArray(out, at + places[vector]);
         }
     }
 
@@ -191,11 +254,13 @@ public final class ColumnPreparer {
         DoubleVector missing = zero;
         DoubleVector zeros = zero;
         DoubleVector faint = zero;
-        VectorShuffle<Double> order = orders[vector];
+        IntVector order = IntVector.fromArray(HALVES, orders, 2 * LANES * vector);
         MemorySegment cells = curves.cells();
         int start = starts[vector];
         for (int i = 0; i < count; i++) {
-            DoubleVector x = Lanes.load(cells, curves.offsetOf(rows[i]), start).rearrange(order);
+            DoubleVector x = order.selectFrom(
+                            Lanes.load(cells, curves.offsetOf(rows[i]), start).reinterpretAsInts())
+                    .reinterpretAsDoubles();
             if (floors) {
                 x = x.blend(low, x.lt(low));
             }
@@ -227,13 +292,15 @@ public final class ColumnPreparer {
         DoubleVector fill = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + FILL);
         DoubleVector shift = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SHIFT);
         DoubleVector scale = DoubleVector.fromArray(SPECIES, numbers, vector * NUMBERS + SCALE);
-        VectorShuffle<Double> order = orders[vector];
+        IntVector order = IntVector.fromArray(HALVES, orders, 2 * LANES * vector);
         MemorySegment cells = curves.cells();
         MemorySegment into = out.cells();
         int start = starts[vector];
         long place = (long) places[vector] * Double.BYTES;
         for (int i = from; i < to; i++) {
-            DoubleVector x = Lanes.load(cells, curves.offsetOf(rows[i]), start).rearrange(order);
+            DoubleVector x = order.selectFrom(
+                            Lanes.load(cells, curves.offsetOf(rows[i]), start).reinterpretAsInts())
+                    .reinterpretAsDoubles();
             if (floors) {
                 x = x.blend(low, x.lt(low));
             }

@@ -6,10 +6,11 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.view.ColumnView;
+import org.larkspur.kernels.scan.ColumnPreparer;
 
 /** A wide value, one row at a time and in its own order of columns. It is prepared from curves that jobs share, if it has any. */
 public final class WideRows {
-    private static final int ROWS_AHEAD = 12;
+    private static final int ROWS_AHEAD = ColumnPreparer.ROWS_TOGETHER;
 
     /** With more than one column in so many to look at, whole rows are quicker. */
     private static final int MOST_LOOKED_AT = 12;
