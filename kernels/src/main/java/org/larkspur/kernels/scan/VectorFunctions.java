@@ -121,11 +121,11 @@ public final class VectorFunctions {
         }
     }
 
-    /** {@code filling} where a cell is NaN, and the cell elsewhere. */
-    public static void fillGaps(double[] cells, double[] filling, double[] out, int count) {
+    /** {@code filling} where a tested cell is NaN, and {@code otherwise} elsewhere. */
+    public static void fillGaps(double[] tested, double[] filling, double[] otherwise, double[] out, int count) {
         for (int i = 0; i < count; i += LANES) {
-            DoubleVector cell = at(cells, i);
-            at(filling, i).blend(cell, cell.eq(cell)).intoArray(out, i);
+            DoubleVector cell = at(tested, i);
+            at(filling, i).blend(at(otherwise, i), cell.eq(cell)).intoArray(out, i);
         }
     }
 

@@ -104,7 +104,11 @@ public record DerivedTable(RowFormula formula, Map<DatasetName, Table> tables) {
                                 count * step.cols());
                     case Instruction.FillGaps step ->
                         VectorFunctions.fillGaps(
-                                registers[step.in()], registers[step.filling()], out, count * step.cols());
+                                registers[step.tested()],
+                                registers[step.filling()],
+                                registers[step.otherwise()],
+                                out,
+                                count * step.cols());
                     case Instruction.Join step -> join(step, count, out);
                     case Instruction.Read step -> {
                         TileRows cells = stored.apply(sources[i]);

@@ -64,7 +64,7 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
         record Choose(int cols, int condition, int ifTrue, int ifFalse) implements Instruction {}
 
         /** The commonest choice: another value where a cell is missing. */
-        record FillGaps(int cols, int in, int filling) implements Instruction {}
+        record FillGaps(int cols, int tested, int filling, int otherwise) implements Instruction {}
 
         /** @param places for each part, where its columns go */
         record Join(int cols, int[] parts, Runs[] places) implements Instruction {}
@@ -233,10 +233,9 @@ record RowFormula(Lineage lineage, int cols, int rowsAtOnce, List<Instruction> c
 
         private Instruction choice(List<Column> columns) {
             List<Column> tests = inputs(columns, 0);
-            boolean fills = tests.stream().allMatch(test -> test.node().op().equals(new RowOp.Unary(UnaryOp.IS_NAN)))
-                    && inputs(tests, 0).equals(inputs(columns, 2));
+            boolean fills = tests.stream().allMatch(test -> test.node().op().equals(new RowOp.Unary(UnaryOp.IS_NAN)));
             return fills
-                    ? new Instruction.FillGaps(columns.size(), input(columns, 2), input(columns, 1))
+                    ? new Instruction.FillGaps(columns.size(), input(tests, 0), input(columns, 1), input(columns, 2))
                     : new Instruction.Choose(columns.size(), input(columns, 0), input(columns, 1), input(columns, 2));
         }
 
