@@ -43,6 +43,11 @@ final class AuditConsumer extends MomentConsumer<MomentAudit.Progress> {
     }
 
     @Override
+    public long bytesPerAccumulator() {
+        return rows.bytesWithPanels();
+    }
+
+    @Override
     public boolean brief() {
         return true;
     }

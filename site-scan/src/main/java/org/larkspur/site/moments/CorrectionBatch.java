@@ -11,7 +11,6 @@ import org.larkspur.kernels.gram.RowBatch;
 import org.larkspur.site.scan.Tile;
 import org.larkspur.site.scan.TileSchedule;
 import org.larkspur.site.scan.WideRows;
-import org.larkspur.site.store.Table;
 
 /**
  * One thread's rows of a {@link CurveBasis}, for all the jobs that correct its tables. Each row is computed and searched once. A job's
@@ -19,7 +18,10 @@ import org.larkspur.site.store.Table;
  */
 final class CorrectionBatch {
     /** Each job pays for so many of its rows. */
-    private static final int ROWS_OF_A_MEMBER = 96;
+    private static final int ROWS_OF_A_MEMBER = 48;
+
+    /** Each job has room on each thread for its changes to so many, so with more rows fewer jobs would share a pass. */
+    private static final int MOST_ROWS = 512;
 
     /** With more odd cells than this share, it is added before all its rows are there. */
     private static final int ODD_IS_ONE_IN = 16;
@@ -49,7 +51,7 @@ final class CorrectionBatch {
         int odd = source.curves().cols() / ODD_IS_ONE_IN + 1;
         return ROWS_OF_A_MEMBER
                         * (RowBatch.bytesOfARow(source.columns().cols() + 1) + 2L * odd * OddCells.BYTES_OF_A_CELL)
-                + (long) Table.BLOCK_ROWS * odd * CellChanges.BYTES_OF_A_CELL;
+                + (long) MOST_ROWS * odd * CellChanges.BYTES_OF_A_CELL;
     }
 
     /** All of a thread's. */
@@ -89,7 +91,7 @@ final class CorrectionBatch {
     }
 
     private void allocate() {
-        int capacity = Math.min(Table.BLOCK_ROWS, ROWS_OF_A_MEMBER * members.size());
+        int capacity = Math.min(MOST_ROWS, ROWS_OF_A_MEMBER * members.size());
         int cols = source.curves().cols();
         columns = source.columns().newReader();
         curves = source.curves().newReader();

@@ -13,7 +13,7 @@ record EvidenceConsumer(MomentRows rows, EvidenceUpdate update) implements ScanC
 
     @Override
     public long bytesPerAccumulator() {
-        return rows.bytesPerAccumulator();
+        return rows.bytesWithPanels();
     }
 
     @Override

@@ -18,7 +18,7 @@ abstract class MomentConsumer<F> implements Shardable<F> {
 
     @Override
     public long bytesPerAccumulator() {
-        return rows.bytesPerAccumulator();
+        return rows.bytesPerReader();
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
@@ -83,21 +84,30 @@ final class MomentRows {
         return filters == program ? 0 : cost.applyAsLong(filters);
     }
 
-    /** A reader's memory, and that of a panel for each side. */
-    long bytesPerAccumulator() {
-        return bytesPerReader() + (long) Double.BYTES * Panel.ROWS * (moments.resultRows() + moments.resultCols());
+    /** A reader's memory, and that of a panel for each side. The sides of a plain X'X are one panel. */
+    long bytesWithPanels() {
+        int cols = moments.resultRows() + (isPlainSquare() ? 0 : moments.resultCols());
+        return bytesPerReader() + (long) Double.BYTES * Panel.ROWS * Panel.widthFor(cols);
     }
 
     long bytesPerReader() {
         return program.bytesPerFrame()
                 + ofFilters(RowProgram::bytesPerFrame)
-                + derived.values().stream().mapToLong(WideRows::bytesPerReader).sum();
+                + Stream.of(moments.left(), moments.right(), moments.weight())
+                        .mapToLong(operand -> (long) Double.BYTES * Panel.widthFor(operand.cols() + 1)
+                                + (derived.containsKey(operand)
+                                        ? derived.get(operand).bytesPerReader()
+                                        : 0))
+                        .sum();
+    }
+
+    private boolean isPlainSquare() {
+        return moments.symmetric() && moments.weight().equals(RowExpr.ONE);
     }
 
     /** Empty unless the table is the X'X of {@link WideRows}, without weights. */
     Optional<WideRows> squaredColumns() {
-        return Optional.ofNullable(derived.get(moments.left()))
-                .filter(_ -> moments.symmetric() && moments.weight().equals(RowExpr.ONE));
+        return Optional.ofNullable(derived.get(moments.left())).filter(_ -> isPlainSquare());
     }
 
     BufferNeeds footprint() {

@@ -67,7 +67,7 @@ final class TableConsumer extends MomentConsumer<TableConsumer.Found> {
 
     @Override
     public long bytesPerAccumulator() {
-        return super.bytesPerAccumulator() + (long) Double.BYTES * shape.length();
+        return rows.bytesWithPanels() + (long) Double.BYTES * shape.length();
     }
 
     @Override
