@@ -18,7 +18,10 @@ public enum ServiceLevel {
     SHORT(5120, 1 << 17, 2 / 3.0),
     /** Light steps without end. */
     LONG(5120, Double.POSITIVE_INFINITY, 1 / 2.0),
-    /** Many vectors in each pass. Such a job does not sink with age, or a burst's longest would be left to run alone. */
+    /**
+     * Many vectors in each pass, or any work on wide curves ({@code journal/8300}). Such a job does not sink with age, or a
+     * burst's longest would be left to run alone.
+     */
     WIDE(1 << 18, Double.POSITIVE_INFINITY, 1 / 2.0),
     /** More than a table of moments in each pass. */
     HEAVY(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY, 1);

@@ -198,6 +198,7 @@ public final class SharedScan implements Scan {
     private void enqueue(ScanTask task, CohortName rows) {
         // Where the disk sets the pace, arithmetic counts for less, and more jobs share a level and its reading.
         long cost = (long) (task.flopsPerRow / meter.slownessOfReading());
+        // A level of their own would read and compute all the curves again for every few light consumers.
         ServiceLevel earliest = task.footprint.hasWideCurves() ? ServiceLevel.WIDE : ServiceLevel.BRIEF;
         lock.lock();
         try {

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.rows.Cohort;
@@ -33,11 +34,13 @@ import org.larkspur.gate.Declined;
 import org.larkspur.gate.Rules;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.RowMemory;
+import org.larkspur.site.scan.BufferNeeds;
 import org.larkspur.site.scan.MemoryTable;
 import org.larkspur.site.scan.PassResult;
 import org.larkspur.site.scan.Request;
 import org.larkspur.site.scan.ScanConsumer;
 import org.larkspur.site.scan.Tile;
+import org.larkspur.site.scan.WideRows;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -47,7 +50,7 @@ class SharedScanTest {
     private static final int ROWS = BLOCKS * Table.BLOCK_ROWS - 5;
     private static final long HALF_THE_HEAVY_ALLOWANCE = 1L << 22;
 
-    private final Snapshot snapshot = MemoryTable.snapshot("v", Map.of(LOANS, table(ROWS, 1, (row, _) -> row)));
+    private Snapshot snapshot = MemoryTable.snapshot("v", Map.of(LOANS, table(ROWS, 1, (row, _) -> row)));
     private RowMemory memory;
     private SharedScan scan;
 
@@ -57,6 +60,12 @@ class SharedScanTest {
         final AtomicInteger accumulators = new AtomicInteger();
         long flops = 1;
         long bytes = 1;
+        BufferNeeds footprint = new BufferNeeds();
+
+        @Override
+        public BufferNeeds footprint() {
+            return footprint;
+        }
 
         @Override
         public long flopsPerRow() {
@@ -151,6 +160,30 @@ class SharedScanTest {
         assertThat(pass.join()).isEqualTo(earlier.join());
         assertThat(first.counts()).containsOnly(1);
         assertThat(second.counts()).containsOnly(1);
+        assertThat(scan.meter().passes()).isCloseTo(1 + 8.0 / BLOCKS, within(1e-9));
+    }
+
+    /** By their own work they would be a brief job's, a wide job's and a shared table's, and each have a reader. */
+    @Test
+    void allWhoNeedWideCurvesShareOneReader() {
+        snapshot = MemoryTable.snapshot("wide", Map.of(LOANS, table(ROWS, 128, (row, _) -> row)));
+        BufferNeeds curves = WideRows.of(RowExpr.source(LOANS, 128).map(UnaryOp.LOG), request("anyone"))
+                .orElseThrow()
+                .footprint();
+        Brake brief = new Brake();
+        List<Counter> all = List.of(brief, new Counter(), new Counter());
+        all.forEach(consumer -> consumer.footprint = curves);
+        all.get(1).flops = 50_000;
+        all.get(2).flops = 170_000;
+        CompletableFuture<PassResult> first = submit(brief);
+        brief.reached.join();
+        CompletableFuture<Void> others = CompletableFuture.allOf(
+                submit(all.get(1)), scan.submit(request("anyone").shared(), EVERYONE, all.get(2)));
+        brief.released.complete(null);
+        first.join();
+        others.join();
+
+        assertThat(all).allSatisfy(consumer -> assertThat(consumer.counts()).containsOnly(1));
         assertThat(scan.meter().passes()).isCloseTo(1 + 8.0 / BLOCKS, within(1e-9));
     }
 
