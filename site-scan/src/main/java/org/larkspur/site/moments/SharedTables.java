@@ -56,10 +56,6 @@ final class SharedTables {
     private final SharedBuilds<BasisKey, CurveBasis> bases;
     private final SharedBuilds<TableKey, SharedTable> tables;
 
-    // A burst's steps can leave the caches no room. What some job's build still holds then serves the next job too.
-    private final Cache<BasisKey, CurveBasis> basesInUse = untilCollected();
-    private final Cache<TableKey, SharedTable> tablesInUse = untilCollected();
-
     /** The jobs' tables that are being built, or wait to be. */
     private final Queue<Wish> underWay = new ConcurrentLinkedQueue<>();
 
@@ -107,7 +103,7 @@ final class SharedTables {
         try {
             boolean pays = !asked.get(key, _ -> wish.design).equals(wish.design)
                     || underWay.stream().anyMatch(wish::sharesOnlyCurvesWith)
-                    || ready(key).isPresent();
+                    || tables.ready(key).isPresent();
             Optional<Origin> origin = pays ? originOf(request, moments.cohort(), choice.get(), key) : Optional.empty();
             if (origin.isEmpty()) {
                 slowPaths.countUnsharedTable();
@@ -144,37 +140,25 @@ final class SharedTables {
         if (curves.isEmpty() || request.rows(cohort.base()) < request.rules().threshold()) {
             return Optional.empty();
         }
-        Optional<SharedTable> ready = ready(key);
-        CurveBasis basis = ready.map(table -> table.basis)
-                .or(() -> bases.ready(key.basis))
-                .or(() -> Optional.ofNullable(basesInUse.getIfPresent(key.basis)))
+        CurveBasis basis = tables.ready(key)
+                .map(table -> table.basis)
                 .orElseGet(() -> basisOf(request, cohort, choice.family(), curves.get(), key.basis));
-        basesInUse.put(key.basis, basis);
         if (WideRows.of(basis.columns, request).isEmpty()
                 || basis.changesInARow(choice) > MOST_CHANGED * choice.places().length) {
             return Optional.empty();
         }
-        SharedTable table = ready.orElseGet(() -> tables.get(
+        SharedTable table = tables.get(
                 key,
                 request::cancelled,
                 jobs -> queue.run(
                         request.analyst(),
                         SharedTable.bytesToBuild(basis),
                         jobs,
-                        () -> SharedTable.sum(scan, overlaps, request.shared(), cohort, basis, curves.get()))));
-        tablesInUse.put(key, table);
+                        () -> SharedTable.sum(scan, overlaps, request.shared(), cohort, basis, curves.get())));
         return WideRows.of(table.basis.columns, request)
                 .filter(_ -> CorrectedTable.isPossible(table, choice))
                 .map(columns ->
                         new Origin(table, new CorrectionConsumer.Source(table.basis, columns, curves.get()), choice));
-    }
-
-    private Optional<SharedTable> ready(TableKey key) {
-        return tables.ready(key).or(() -> Optional.ofNullable(tablesInUse.getIfPresent(key)));
-    }
-
-    private static <K, V> Cache<K, V> untilCollected() {
-        return Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
     }
 
     private CurveBasis basisOf(Request request, Cohort cohort, CurveFamily family, WideRows curves, BasisKey key) {
