@@ -40,6 +40,7 @@
 - [6002](6002-where-the-time-goes.md) Where the time goes, now that the burst ends *(superseded by [7940](7940-where-the-time-goes.md))*
 - [7302](7302-where-a-lenders-time-goes.md) Where a lender's time goes *(record)*
 - [7940](7940-where-the-time-goes.md) Where the time goes *(record)*
+- [8301](8301-how-a-real-lender-was-measured.md) How a real lender was measured, and what is left *(record)*
 - [8803](8803-one-lender-of-16-threads.md) One lender of 16 threads, which reads from its disk *(record)*
 
 ## The language (`language`)
@@ -318,6 +319,8 @@
 - [6202](6202-a-solvers-table-and-sample.md) A solver's table and sample stay its own
 - [6305](6305-a-second-reading-of-the-shared-tables.md) A second reading of the shared tables *(record)*
 - [7301](7301-sums-from-shared-summaries.md) Means and deviations from shared summaries
+- [8300](8300-one-reader-for-wide-curves.md) One reader for wide curves
+- [8302](8302-preparing-along-the-row.md) Preparing along the row
 
 ## Disclosure rules and policies (`disclosure`)
 
