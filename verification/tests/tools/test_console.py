@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 from larkspur import errors
 from selenium.common.exceptions import JavascriptException, WebDriverException
-from selenium.webdriver import ActionChains
+from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.support.select import Select
 
 from ...harness.cluster import eventually
@@ -96,8 +96,19 @@ def test_a_figure_that_the_library_lacks_is_no_zero(page, named, client, tmp_pat
     np.testing.assert_array_equal(np.loadtxt(tmp_path / "moments.csv", delimiter=","), result["moments"])
 
     page.find("a.job", "Each column's count").click()
-    page.find(".outputs tr", "NaN NaN NaN NaN")
-    page.find(".outputs tr", "(not finite) 0 0 1 1 1 1")
+    page.find(".vector code", "NaN")
+    assert page.texts(".vector .note")[:6] == ["count", "missing", "mean", "squares", "min", "max"]
+    assert [cell.strip() for cell in page.texts(".vector code")[2:6]] == ["NaN"] * 4
+
+
+def test_the_librarys_tables_show_their_figures_under_names(page, client):
+    result = client.run("library:describe", {"data": "loans", "columns": "utilisation, secured", "shares": "0.5"})
+    page.visit(f"#/jobs/{result.job_id}")
+    eventually(lambda: len(page.all(".download")) == 3, 60, "the three tables")
+
+    assert "(not finite)" not in page.find(".outputs").text
+    assert not any(heading.isdigit() for heading in page.texts(".outputs th"))
+    assert page.texts(".download .note")[0] == "2 × 6"
 
 
 def test_markup_in_a_script_or_an_error_stays_text(page, client):
@@ -331,6 +342,44 @@ def test_a_control_that_fails_says_so_and_shows_what_holds(page, client):
         cancel.click()
         page.find(".problem", "may not have been cancelled")
     job.cancel()
+
+
+def test_arrow_keys_on_a_priority_lose_no_step_on_a_slow_link(page, client, named):
+    job = client.submit(DESCENT, {"iterations": 15_000})
+    page.visit("#/operator")
+    menu = f"select[data-path*='{job.id}']"
+    page.driver.execute_script("arguments[0].focus()", page.find(menu))
+    page.driver.set_network_conditions(latency=900, throughput=0)
+    try:
+        keys = ActionChains(page.driver)
+        for _ in range(8):
+            keys.send_keys(Keys.ARROW_UP).pause(0.6)
+        keys.perform()
+        assert page.find(menu).get_property("value") == "8"
+        page.find(f"{menu}[data-priority='8']")
+        later = client.submit(DESCENT, {"iterations": 15_000})
+        page.find(f"select[data-path*='{later.id}']")
+    finally:
+        page.driver.delete_network_conditions()
+    listed = json.loads(command("operator", "jobs", "--json", "--dir", named.folder).stdout)["jobs"]
+    assert [each["priority"] for each in listed if each["id"] == job.id] == [8]
+    assert page.driver.switch_to.active_element == page.find(menu)
+    job.cancel()
+    later.cancel()
+
+
+def test_a_site_that_is_too_small_for_a_label_is_named_beneath_the_map(page):
+    shrink = """const real = fetch;
+        window.fetch = async (...call) => {
+            const reply = await real(...call);
+            if (!call[0].endsWith("/datasets")) return reply;
+            const body = await reply.json();
+            body.datasets.forEach((dataset) => (dataset.federation_map[0].rows = 7));
+            return Response.json(body);
+        };"""
+    page.driver.execute_script(shrink)
+    page.visit("#/data")
+    page.find(".small-sites", "north has 7 rows")
 
 
 def test_a_vectors_names_do_not_cover_its_numbers(page, client):

@@ -48,7 +48,14 @@ function federationMap(family) {
         dataset.federation_map.map((range) => block(range, dataset)),
       ),
     );
-  return panel(plural(family[0].rows, "borrower"), "Heights are to scale.", html("div.map.scroll", family.map(strip)));
+  const map = html("div.map.scroll", family.map(strip));
+  return panel(plural(family[0].rows, "borrower"), "Heights are to scale.", map, smallSites(family[0]));
+}
+
+function smallSites(dataset) {
+  const small = dataset.federation_map.filter(({ rows }) => rows / dataset.rows < SMALLEST_LABELLED_SHARE);
+  const labels = small.map(({ site, rows }) => `${site} has ${plural(rows, "row")}`);
+  return small.length > 0 && html("p.note.small-sites", `Too thin to label: ${labels.join("; ")}.`);
 }
 
 function block({ site, first_row, rows, version }, dataset) {

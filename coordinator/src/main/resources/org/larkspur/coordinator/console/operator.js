@@ -15,6 +15,8 @@ export function operatorView(region) {
   region.append(html("h1", "All jobs"), lede, jobList, analystList, outcome);
   let jobsShown = [];
   let analystsShown = [];
+  const sending = new Set();
+  let changes = 0;
 
   // A refresh keeps a row's listeners, so each control reads its path and its subject from its own attributes.
   async function act(control, method, body, done) {
@@ -33,9 +35,19 @@ export function operatorView(region) {
     outcome.classList.toggle("problem", failed);
   }
 
+  // One call at a time, since a later step could overtake an earlier one. Steps that are made meanwhile go as one.
   async function setPriority({ target }) {
-    const priority = Number(target.value);
-    if (!(await act(target, "PUT", { priority }, () => `priority ${priority}`))) target.value = target.dataset.priority;
+    if (sending.has(target)) return;
+    sending.add(target);
+    let sent;
+    while (sent !== target.value) {
+      sent = target.value;
+      const priority = Number(sent);
+      if (await act(target, "PUT", { priority }, () => `priority ${priority}`)) target.dataset.priority = sent;
+      else sent = target.value = target.dataset.priority;
+    }
+    sending.delete(target);
+    changes++;
   }
 
   /** A finger does not hover, so it cannot have held the list still. */
@@ -46,11 +58,13 @@ export function operatorView(region) {
 
   function priorityChoice(path, current, subject) {
     const attributes = { "data-path": `${path}/priority`, "data-priority": current, "data-subject": subject };
-    return html(
+    const menu = html(
       "select",
       { ...attributes, "aria-label": `Priority of ${subject}`, change: setPriority },
-      PRIORITIES.map((priority) => html("option", priority === current ? { selected: "" } : {}, priority)),
+      PRIORITIES.map((priority) => html("option", priority)),
     );
+    menu.value = current;
+    return menu;
   }
 
   function jobRow(job) {
@@ -76,7 +90,10 @@ export function operatorView(region) {
 
   // No row moves while the pointer or the focus is in its table. The analysts lie below the jobs, and would move with them.
   return async () => {
+    const changesBefore = changes;
     const { jobs, priorities } = await call(`/operator/jobs?limit=${LISTED}`);
+    // A list that is older than a step would take that step back.
+    if (sending.size > 0 || changes !== changesBefore) return true;
     const given = new Map(Object.entries(priorities));
     jobsShown = isInUse(region) ? inPlace(jobs, !isInUse(analystList) && jobsShown.length < 2 * LISTED) : jobs;
     if (!isInUse(analystList)) {

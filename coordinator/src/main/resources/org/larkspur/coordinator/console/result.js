@@ -8,6 +8,7 @@ const SHOWN_AT_ONCE = 4;
 const ROWS = 8;
 const COLUMNS = 8;
 const VECTOR_CELLS = 28;
+const ROW_OF_KINDS = "(not finite)";
 
 export function resultPanel(job) {
   const outputs = job.outputs.map((name, number) => output(job, name, number < SHOWN_AT_ONCE));
@@ -50,7 +51,14 @@ function output(job, name, shown) {
   return details;
 }
 
-function preview(name, matrix) {
+/** Beneath a library's table is a second one that only repeats which of its cells are NaN or infinite. */
+function figuresOf(matrix) {
+  const rows = matrix.row_names?.indexOf(ROW_OF_KINDS);
+  return rows === matrix.rows / 2 ? { ...matrix, rows, values: matrix.values.slice(0, rows * matrix.cols) } : matrix;
+}
+
+function preview(name, whole) {
+  const matrix = figuresOf(whole);
   const isVector = matrix.rows === 1 || matrix.cols === 1;
   const partial = isVector ? matrix.values.length > VECTOR_CELLS : matrix.rows > ROWS || matrix.cols > COLUMNS;
   return html(
@@ -58,7 +66,7 @@ function preview(name, matrix) {
     isVector ? firstCells(matrix) : corner(matrix),
     html(
       "p.download",
-      html("button", { click: () => download(name, matrix) }, "Download CSV"),
+      html("button", { click: () => download(name, whole) }, "Download CSV"),
       html("span.note", `${partial ? "Part of " : ""}${count(matrix.rows)} × ${count(matrix.cols)}`),
     ),
   );
