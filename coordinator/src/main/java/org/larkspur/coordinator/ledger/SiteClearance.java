@@ -2,13 +2,16 @@ package org.larkspur.coordinator.ledger;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.apache.ratis.server.DivisionInfo;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.protocol.codec.LedgerProgress;
 
 /**
  * Takes a ledger from its start to the point at which it may serve: it has the sites' word that they know no later one, or the operator's
@@ -19,6 +22,11 @@ final class SiteClearance {
     private final LedgerConfig config;
     private final SiteWitnesses witnesses;
     private final SitesHeardLock sitesHeard;
+
+    /** The sites that have told of nothing beyond this leader, during its term. */
+    private final Set<SiteId> agreeing = new HashSet<>();
+
+    private boolean isForked;
     private long startedAt;
     private volatile boolean isCurrent;
     private volatile Supplier<Map<SiteId, Optional<SiteReport>>> reports = Map::of;
@@ -84,6 +92,8 @@ final class SiteClearance {
             held.commit(HistoryLoss.next(table()), Map.of());
             held.commit(unheard.put(), Map.of());
         }
+        agreeing.clear();
+        isForked = false;
         isCurrent = true;
         replica.takeAsCurrent();
         tellBackups();
@@ -179,6 +189,9 @@ final class SiteClearance {
 
     /** One that is ahead ends the term, and keeps the next from beginning. */
     void hearLateSites(LeaderTerm held) throws IOException, ExecutionException, InterruptedException {
+        if (isForked || endIfForked(held)) {
+            return;
+        }
         UnheardSites next = stillUnheard();
         if (!next.ahead().isEmpty()) {
             held.end();
@@ -186,6 +199,30 @@ final class SiteClearance {
             store(next);
         }
         tellBackups();
+    }
+
+    /**
+     * A leader that was put back with its memory is in the middle of its term, and finds that a site has gone on without it. So does
+     * one that was deposed, but that cannot commit the finding.
+     */
+    private boolean endIfForked(LeaderTerm held) throws IOException {
+        Map<SiteId, Optional<SiteReport>> said = reports.get();
+        LedgerProgress own = held.progress();
+        agreeing.retainAll(said.keySet());
+        for (SiteId site : said.keySet()) {
+            Optional<Boolean> isAhead =
+                    said.get(site).map(report -> report.progress().isAfter(own));
+            if (isAhead.equals(Optional.of(false))) {
+                agreeing.add(site);
+            } else if (isAhead.isPresent() && agreeing.contains(site)) {
+                isForked = true;
+                var _ = held.submit(unheard.withAhead(site, own, LastBeginning.in(table()))
+                                .put())
+                        .thenRun(held::end);
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Why no backup may count on this coordinator's word that it has all that was acknowledged. */

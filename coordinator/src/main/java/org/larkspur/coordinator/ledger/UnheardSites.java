@@ -62,6 +62,13 @@ record UnheardSites(Map<String, Question> questions) {
         return new UnheardSites(next);
     }
 
+    /** With a site that has told of a later ledger unasked. */
+    UnheardSites withAhead(SiteId site, LedgerProgress held, LastBeginning last) {
+        Map<String, Question> next = new TreeMap<>(questions);
+        next.put(site.name(), new Question(held, last, true));
+        return new UnheardSites(next);
+    }
+
     boolean includes(SiteId site) {
         return questions.containsKey(site.name());
     }

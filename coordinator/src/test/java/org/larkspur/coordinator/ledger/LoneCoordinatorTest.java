@@ -30,6 +30,7 @@ import org.larkspur.algebra.id.JobId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.coordinator.jobs.JobLimits;
+import org.larkspur.testing.KnownIssue;
 
 @Execution(ExecutionMode.CONCURRENT)
 class LoneCoordinatorTest {
@@ -70,6 +71,25 @@ class LoneCoordinatorTest {
             assertThat(node.ledger.status().role()).isEqualTo(ReplicaStatus.Role.STOPPED);
             restart(cluster);
             node.ada().assertDrawn(done, 1, 3000);
+        }
+    }
+
+    @Test
+    @KnownIssue(value = "K85: accept-loss keeps a job whose report is damaged in both databases", symptom = "503")
+    void acceptingALossGivesUpAJobWhoseReportIsLost() throws Exception {
+        Retention eager = new Retention(Duration.ofDays(1), 100, 1 << 30, 1);
+        try (Coordinators cluster = new Coordinators(folder, 1, JobLimits.STANDARD, eager)) {
+            Node node = cluster.leader();
+            String id = node.ada().complete(1, 1);
+            node.ledger.replica().cutter().cut();
+
+            node.stop();
+            LedgerFiles.of(node)
+                    .spoilBoth("UPDATE pieces SET bytes = zeroblob(length(bytes)) WHERE document = 'REPORT'");
+            Files.createFile(node.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+            node.start();
+
+            assertThat(cluster.leader().ada().get("/v1/jobs/" + id).status()).isIn(200, 404);
         }
     }
 

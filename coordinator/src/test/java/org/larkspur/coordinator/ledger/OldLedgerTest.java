@@ -12,12 +12,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
@@ -57,6 +59,26 @@ class OldLedgerTest {
             leader.ada().assertDrawn(kept, 1, 1);
             assertThat(leader.ledger.valuesWithPrefix(HistoryLoss.KEY)).isNotEmpty();
             await().until(() -> Files.notExists(consent));
+        }
+    }
+
+    /** The processes run on, as they do after a snapshot with memory. The site went on with the same term, or with a later one. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 1", "3, 0"})
+    void aLeaderThatWasPutBackWithItsMemoryStopsWhenASiteReturns(int count, int laterTerms) throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, count)) {
+            Node leader = cluster.leader();
+            cluster.reports = Map.of(NORTH, saw(cluster.lastTerm.progress()));
+            String kept = leader.ada().complete(1, 1);
+            LedgerProgress own = cluster.lastTerm.progress();
+            await().during(Duration.ofSeconds(1)).until(() -> !cluster.lastTerm.isOver());
+
+            cluster.reports = Map.of(NORTH, saw(new LedgerProgress(own.term() + laterTerms, own.writes() + 1000)));
+
+            Node elected = refused(cluster);
+            NewLedgerTest.assertServesNothing(elected, "/v1/jobs/" + UUID.randomUUID());
+            Files.createFile(elected.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
+            NewLedgerTest.serving(cluster).ada().assertDrawn(kept, 1, 1);
         }
     }
 
