@@ -1,6 +1,7 @@
 package org.larkspur.cli.links;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -92,9 +93,11 @@ final class Connection {
         boolean down = !congestedToSite && !stuckToSite;
         boolean up = !congested && !stuckFromSite;
         boolean moved = (down && !toSite.isEmpty()) || (up && !fromSite.isEmpty());
+        List<Runnable> deferred = new ArrayList<>();
         for (ByteString message; down && (message = toSite.poll()) != null; ) {
-            atSite.received(message);
+            atSite.read(message).ifPresent(deferred::add);
         }
+        deferred.forEach(Runnable::run);
         for (ByteString message; up && (message = fromSite.poll()) != null; ) {
             tamper.apply(message).forEach(atCoordinator.orElseThrow()::received);
         }

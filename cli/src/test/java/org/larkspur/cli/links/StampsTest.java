@@ -13,9 +13,11 @@ import static org.larkspur.cli.links.Questions.sums;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -38,6 +40,8 @@ import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.PinnedVersionLost;
 import org.larkspur.protocol.Wire;
 import org.larkspur.protocol.codec.Matrices;
+import org.larkspur.protocol.codec.Messages;
+import org.larkspur.protocol.link.LinkKind;
 import org.larkspur.site.memory.Quota;
 
 /** A result is made of one try's answers, each from its site's pinned version. */
@@ -95,6 +99,41 @@ class StampsTest {
         alterReplies(reply ->
                 List.of(withAnswer(reply, Wire.Answer.newBuilder().setCells(Matrices.aggregate(Matrix.row(1, 2))))));
         assertFails(job, ErrorCode.INTERNAL);
+    }
+
+    @Test
+    void aShortJobsStepPassesOneThatWaitsAtTheSite() throws Exception {
+        world.hub().putFirst(Questions.attempt("mean")::equals);
+        Federation fit = world.open("fit", LOANS);
+        Federation mean = world.open("mean", LOANS);
+        Connection link = world.connections.stream()
+                .filter(each -> each.site.equals(world.lender1.id) && each.kind == LinkKind.MAIN)
+                .filter(each -> each.coordinator.equals(Simulation.FIRST))
+                .findFirst()
+                .orElseThrow();
+        // A site without room replies as it takes each step, so its replies show the order.
+        Quota room = world.lender1.evaluator.workMemory().steps;
+        room.take(room.limit());
+        List<String> taken = new CopyOnWriteArrayList<>();
+        alterReplies(reply -> {
+            taken.add(reply.getStamp().getAttempt().getJob());
+            return List.of(reply);
+        });
+
+        link.congestedToSite = true;
+        List<Future<List<Answer>>> steps = new ArrayList<>();
+        for (Federation job : List.of(fit, mean)) {
+            steps.add(world.asking(job, firstColumnOf(LOANS)));
+            world.until(() -> link.toSite.stream()
+                            .filter(bytes -> Messages.parse(Wire.ToSite.getDefaultInstance(), bytes)
+                                    .hasStep())
+                            .count()
+                    == steps.size());
+        }
+        link.congestedToSite = false;
+        world.until(() -> taken.size() >= 2);
+
+        assertThat(taken).startsWith("mean", "fit");
     }
 
     @Test

@@ -29,6 +29,13 @@ final class RoundTrips {
 
     private static final int MAX_BACKOFF_TICKS = 16;
 
+    /** A plan may have guessed too few, and such a job then loses its precedence. */
+    private static final int MOST_SHORT_STEPS = 16;
+
+    /** Two messages, one after the other, parse as one that has the fields of both. */
+    private static final ByteString IS_SHORT =
+            Wire.ToSite.newBuilder().setIsShort(true).build().toByteString();
+
     interface Request {
         /** @param inFull the site's last confirmation was of no use */
         ByteString to(SiteId site, Wire.Stamp stamp, boolean inFull, DictionaryMirror mirror);
@@ -304,8 +311,11 @@ final class RoundTrips {
 
     private void send(Stamp stamp, Set<SiteId> sites, Request request, Set<SiteId> inFull) {
         Wire.Stamp wireStamp = Identifiers.encode(stamp);
+        ByteString mark = stamp.step() < MOST_SHORT_STEPS && hub.isShort(attempt) ? IS_SHORT : ByteString.EMPTY;
         for (SiteId site : sites) {
-            bytesTo.add(hub.member(site).send(mirror -> request.to(site, wireStamp, inFull.contains(site), mirror)));
+            bytesTo.add(hub.member(site)
+                    .send(mirror -> request.to(site, wireStamp, inFull.contains(site), mirror)
+                            .concat(mark)));
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.RangeCheck;
@@ -18,12 +19,22 @@ import org.larkspur.protocol.Wire;
 
 /** Rebuilds the work in one link's steps, and keeps that link's dictionary. Not for several threads. */
 public final class WorkDecoder {
-    private final Map<Long, RowExpr> dictionary = new HashMap<>();
+    private Map<Long, RowExpr> dictionary = new HashMap<>();
     private long weight;
 
     /** Every step must pass through here, in order, even one that will not be served: later ones use its dictionary entries. */
     public Work decode(Wire.Step step) {
+        return read(step).get();
+    }
+
+    /** As {@link #decode}, but takes only the step's dictionary entries now. The rest may follow after later steps. */
+    public Supplier<Work> read(Wire.Step step) {
         learn(step);
+        Map<Long, RowExpr> entries = dictionary;
+        return () -> workOf(step, entries);
+    }
+
+    private static Work workOf(Wire.Step step, Map<Long, RowExpr> entries) {
         require(step.getWork().size() <= EncodedWork.MAX_BYTES, "too large a work");
         Wire.Work work = Messages.parse(Wire.Work.getDefaultInstance(), step.getWork());
         require(work.getFragmentsCount() <= EncodedWork.MAX_FRAGMENTS, "too many fragments");
@@ -37,7 +48,7 @@ public final class WorkDecoder {
         for (Wire.Node node : work.getNodesList()) {
             nodes.add(
                     node.hasDictionaryEntry()
-                            ? dictionaryEntry(node.getDictionaryEntry())
+                            ? entryOf(entries, node.getDictionaryEntry())
                             : Nodes.decode(node, earlier));
         }
         List<Fragment> fragments = new ArrayList<>(work.getFragmentsCount());
@@ -54,14 +65,12 @@ public final class WorkDecoder {
     }
 
     /**
-     * Takes only the step's dictionary entries.
-     *
-     * <p>A bad definition is passed over, not thrown. Those after it may be sound and another job's, and only work that
+     * A bad definition is passed over, not thrown. Those after it may be sound and another job's, and only work that
      * uses the bad one should be refused.
      */
-    public void learn(Wire.Step step) {
+    private void learn(Wire.Step step) {
         if (step.getForgetDictionaryEntries()) {
-            dictionary.clear();
+            dictionary = new HashMap<>();
             weight = 0;
         }
         for (Wire.Definition definition : step.getDefinitionsList()) {
@@ -69,15 +78,16 @@ public final class WorkDecoder {
             require(weight <= DictionaryEntry.DICTIONARY_WEIGHT, "more entries than the dictionary holds");
             try {
                 dictionary.put(
-                        definition.getDictionaryEntry(), Nodes.decode(definition.getNode(), this::dictionaryEntry));
+                        definition.getDictionaryEntry(),
+                        Nodes.decode(definition.getNode(), number -> entryOf(dictionary, number)));
             } catch (IllegalArgumentException malformed) {
                 dictionary.remove(definition.getDictionaryEntry());
             }
         }
     }
 
-    private RowExpr dictionaryEntry(long number) {
-        RowExpr dictionaryEntry = dictionary.get(number);
+    private static RowExpr entryOf(Map<Long, RowExpr> entries, long number) {
+        RowExpr dictionaryEntry = entries.get(number);
         require(dictionaryEntry != null, "an unknown dictionary entry");
         return dictionaryEntry;
     }

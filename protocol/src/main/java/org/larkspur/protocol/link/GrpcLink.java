@@ -1,12 +1,14 @@
 package org.larkspur.protocol.link;
 
 import com.google.protobuf.ByteString;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.Wire;
 import org.slf4j.Logger;
@@ -87,11 +89,21 @@ abstract class GrpcLink implements Link {
         }
     }
 
-    /** An exception must not reach gRPC, which might describe it to the peer. */
     final void deliver(Wire.Frame frame, Listener listener) {
+        frame.getMessagesList().forEach(message -> whileOpen(() -> listener.received(message)));
+    }
+
+    final Optional<Runnable> read(ByteString message, Listener listener) {
+        AtomicReference<Optional<Runnable>> left = new AtomicReference<>(Optional.empty());
+        whileOpen(() -> left.set(listener.read(message)));
+        return left.get().map(work -> () -> whileOpen(work));
+    }
+
+    /** An exception must not reach gRPC, which might describe it to the peer. */
+    private void whileOpen(Runnable handling) {
         try {
-            for (int i = 0; i < frame.getMessagesCount() && !closed.get(); i++) {
-                listener.received(frame.getMessages(i));
+            if (!closed.get()) {
+                handling.run();
             }
         } catch (RuntimeException e) {
             LOG.warn("Closing the link to {} over a message that could not be handled", peer, e);

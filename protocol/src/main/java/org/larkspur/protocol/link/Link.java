@@ -1,6 +1,7 @@
 package org.larkspur.protocol.link;
 
 import com.google.protobuf.ByteString;
+import java.util.Optional;
 
 /** One connection. Messages arrive in order, and none is lost unless the link ends. Safe for any thread. */
 public interface Link {
@@ -17,6 +18,15 @@ public interface Link {
     interface Listener {
         /** Throwing closes the link. */
         void received(ByteString message);
+
+        /**
+         * What a site's link calls in its place, in order, and before it has handled the earlier messages.
+         *
+         * @return what is left to do. That is run on the same thread, in order, when no message waits to be read
+         */
+        default Optional<Runnable> read(ByteString message) {
+            return Optional.of(() -> received(message));
+        }
 
         /** Some bytes have come, perhaps only part of a message: a long one on a slow link is not silence. It must not block. */
         default void bytesArrived() {}

@@ -90,6 +90,7 @@ public final class LinkDialer implements Dialer {
         }
 
         void start(Link.Listener listener) {
+            Inbox inbox = new Inbox(handler, message -> read(message, listener), () -> onLoop(() -> call.request(1)));
             call.start(
                     new ClientCall.Listener<>() {
                         @Override
@@ -110,11 +111,7 @@ public final class LinkDialer implements Dialer {
                         @Override
                         public void onMessage(Wire.Frame frame) {
                             if (verified) {
-                                // The next frame is asked for only afterwards, so no more than one waits here.
-                                handler.execute(() -> {
-                                    deliver(frame, listener);
-                                    onLoop(() -> call.request(1));
-                                });
+                                inbox.add(frame.getMessagesList());
                             }
                         }
 

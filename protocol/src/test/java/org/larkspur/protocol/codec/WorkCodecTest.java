@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.ErrorCode;
@@ -21,6 +22,7 @@ import org.larkspur.algebra.fragment.RangeCheck;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
+import org.larkspur.protocol.Wire;
 
 class WorkCodecTest {
     private final Steps link = new Steps();
@@ -79,6 +81,22 @@ class WorkCodecTest {
         link.carry(encoder, Steps.iteration(1, 0));
         link.carry(encoder, Steps.iteration(1, 1));
         assertThat(new Steps().carry(encoder, Steps.iteration(1, 2))).isEqualTo(Steps.iteration(1, 2));
+    }
+
+    @Test
+    void aStepMayBeDecodedAfterLaterOnesHaveEmptiedTheDictionary() {
+        WorkDecoder lagging = new WorkDecoder();
+        List<Supplier<Work>> read = new ArrayList<>();
+        for (int iteration = 0; iteration < 3; iteration++) {
+            link.carry(encoder, Steps.iteration(1, iteration));
+            read.add(lagging.read(link.last()));
+        }
+        var _ = lagging.read(
+                Wire.Step.newBuilder().setForgetDictionaryEntries(true).build());
+
+        for (int iteration = 2; iteration >= 0; iteration--) {
+            assertThat(read.get(iteration).get()).isEqualTo(Steps.iteration(1, iteration));
+        }
     }
 
     @Test

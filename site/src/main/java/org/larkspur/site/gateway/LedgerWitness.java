@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.larkspur.algebra.Checksum;
@@ -23,6 +25,10 @@ final class LedgerWitness implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LedgerWitness.class);
     private static final int FIELD_BYTES = 2 * Long.BYTES;
     private static final int BYTES = FIELD_BYTES + Integer.BYTES;
+
+    /** Not virtual threads, whose carriers may be judging tables for seconds, while every reply waits for this write. */
+    private static final Executor WRITERS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("ledger-witness").daemon().factory());
 
     private final Path file;
     private LedgerProgress progress = LedgerProgress.NONE;
@@ -80,7 +86,7 @@ final class LedgerWitness implements AutoCloseable {
     private void writeSoon() {
         if (!writeWaits) {
             writeWaits = true;
-            written = written.thenApplyAsync(_ -> write(), Thread::startVirtualThread);
+            written = written.thenApplyAsync(_ -> write(), WRITERS);
         }
     }
 

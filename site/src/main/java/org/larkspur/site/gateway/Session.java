@@ -63,6 +63,7 @@ final class Session {
     private final Outbox outbox;
     private final MaskedSteps masked;
     private final Steps steps;
+    private final RequestOrder order = new RequestOrder();
     private final Refusals refusals;
     private final Heartbeats heartbeats;
     private final Map<LinkKind, LinkListener> listeners = new EnumMap<>(LinkKind.class);
@@ -146,19 +147,18 @@ final class Session {
         }
     }
 
-    private void handle(Wire.ToSite message) {
-        switch (message.getKindCase()) {
-            case BEAT -> beat(message.getBeat());
-            case OPEN -> open(message.getOpen());
-            case STEP -> steps.take(message.getStep());
-            case CALL_OFF -> masked.callOff(Identifiers.decode(message.getCallOff()));
-
+    private Runnable handlingOf(Wire.ToSite message) {
+        return switch (message.getKindCase()) {
+            case BEAT -> () -> beat(message.getBeat());
+            case OPEN -> () -> open(message.getOpen());
+            case STEP -> steps.read(message.getStep());
+            case CALL_OFF -> () -> masked.callOff(Identifiers.decode(message.getCallOff()));
             case CLOSE ->
-                attempts.close(
+                () -> attempts.close(
                         message.getClose().getTerm(),
                         Identifiers.decode(message.getClose().getAttempt()));
             case KIND_NOT_SET -> throw new IllegalArgumentException("a message of no kind");
-        }
+        };
     }
 
     private void beat(Wire.Beat beat) {
@@ -374,16 +374,31 @@ final class Session {
 
         @Override
         public void received(ByteString message) {
+            read(message).ifPresent(Runnable::run);
+        }
+
+        @Override
+        public Optional<Runnable> read(ByteString bytes) {
             bytesArrived();
+            Wire.ToSite message = Messages.parse(Wire.ToSite.getDefaultInstance(), bytes);
             if (kind == LinkKind.BULK) {
-                checkLinks(Messages.parse(Wire.ToSite.getDefaultInstance(), message)
-                        .getBeat());
-            } else if (!outbox.isClosed()) {
-                try {
-                    handle(Messages.parse(Wire.ToSite.getDefaultInstance(), message));
-                } catch (Fence.NotStored _) {
-                    close();
+                checkLinks(message.getBeat());
+            }
+            if (kind == LinkKind.BULK || outbox.isClosed()) {
+                return Optional.empty();
+            }
+            Runnable handling = handlingOf(message);
+            return order.place(message, () -> handle(handling));
+        }
+
+        private void handle(Runnable handling) {
+            bytesArrived();
+            try {
+                if (!outbox.isClosed()) {
+                    handling.run();
                 }
+            } catch (Fence.NotStored _) {
+                close();
             }
         }
 

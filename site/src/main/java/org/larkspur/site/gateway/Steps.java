@@ -5,6 +5,8 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AnalystId;
@@ -22,7 +24,7 @@ import org.larkspur.site.policy.JobScript;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One session's steps, each from its bytes to its reply. They must be taken in the order in which they came. */
+/** One session's steps, each from its bytes to its reply. They must be read in the order in which they came. */
 final class Steps {
     private static final Logger LOG = LoggerFactory.getLogger(Steps.class);
 
@@ -44,11 +46,20 @@ final class Steps {
         this.refusals = new Refusals(coordinator, outbox);
     }
 
-    void take(Wire.Step step) {
+    /** Takes the step's dictionary entries, and returns the rest of its handling. */
+    Runnable read(Wire.Step step) {
         Stamp stamp = Identifiers.decode(step.getStamp());
+        AtomicReference<Optional<Supplier<Work>>> work = new AtomicReference<>(Optional.empty());
+        if (!step.getKeepsPlace()) {
+            inHand(stamp, () -> work.set(unlessMalformed(() -> decoder.read(step))));
+        }
+        return () -> inHand(stamp, () -> take(step, stamp, work.get()));
+    }
+
+    private void inHand(Stamp stamp, Runnable handling) {
         attempts.suspects().begin(stamp.attempt().job());
         try {
-            take(step, stamp);
+            handling.run();
         } catch (Error e) {
             // Here, while the job is still in hand.
             FatalErrors.cannotGoOn(e);
@@ -58,9 +69,11 @@ final class Steps {
         }
     }
 
-    private void take(Wire.Step step, Stamp stamp) {
+    private void take(Wire.Step step, Stamp stamp, Optional<Supplier<Work>> encoded) {
         boolean barred = attempts.suspects().isBarred(stamp.attempt().job());
-        Optional<DecodedWork> decoded = step.getKeepsPlace() ? Optional.empty() : decode(step, barred);
+        Optional<DecodedWork> decoded = encoded.filter(_ -> !barred)
+                .flatMap(work -> unlessMalformed(
+                        () -> DecodedWork.of(work.get(), step.getWork().size())));
         Purpose purpose;
         try {
             purpose = new Purpose(new AnalystId(step.getAnalyst()), stamp, new DataVersion(step.getVersion()));
@@ -115,13 +128,15 @@ final class Steps {
                         .verdicts()
                         .thenAccept(verdicts -> {
                             if (!grant.lease().hasEnded()) {
-                                answer(
-                                        purpose.under(grant.lease().policy()),
-                                        grant.value().permit(),
-                                        work,
+                                inTurnIfBulky(
                                         verdicts,
-                                        inFull,
-                                        reuses);
+                                        () -> answer(
+                                                purpose.under(grant.lease().policy()),
+                                                grant.value().permit(),
+                                                work,
+                                                verdicts,
+                                                inFull,
+                                                reuses));
                             }
                         })
                         .exceptionally(failure -> {
@@ -141,21 +156,27 @@ final class Steps {
                         step.hasSubject() ? Optional.of(Identifiers.decode(step.getSubject())) : Optional.empty());
     }
 
-    private Optional<DecodedWork> decode(Wire.Step step, boolean barred) {
+    private static <T> Optional<T> unlessMalformed(Supplier<T> decoding) {
         try {
-            if (barred) {
-                decoder.learn(step);
-                return Optional.empty();
-            }
-            return Optional.of(
-                    DecodedWork.of(decoder.decode(step), step.getWork().size()));
+            return Optional.of(decoding.get());
         } catch (IllegalArgumentException malformed) {
             return Optional.empty();
         }
     }
 
+    /** Large replies compete for room, and a confirmation must follow its table. A small reply need not wait while they are encoded. */
+    private void inTurnIfBulky(List<Verdict> verdicts, Runnable answering) {
+        if (verdicts.stream().anyMatch(OutgoingMessage::isBulky)) {
+            synchronized (sentTables) {
+                answering.run();
+            }
+        } else {
+            answering.run();
+        }
+    }
+
     /** The policy may have changed during the scan. Under a higher threshold the step is asked, and judged, again. */
-    private synchronized void answer(
+    private void answer(
             Purpose purpose,
             Permit permit,
             DecodedWork work,
