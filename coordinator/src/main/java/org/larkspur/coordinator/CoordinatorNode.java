@@ -180,6 +180,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 new InetSocketAddress(config.bindHost(), config.sitePort()), credentials, hub, ledger.protocol()));
         Jobs jobs = own(new Jobs(ledger, config.markDir(), new Driver(hub), JobLimits.STANDARD, hub::waitingFor));
         hub.keepVersionsWhile(jobs::isPending);
+        hub.putFirst(jobs::isShort);
         hub.holdVersions(jobs::heldVersions);
         FatalErrors.beforeExit(jobs::dying);
         // The leader term ends before any part goes, so that no job is failed for what stopping does to it.

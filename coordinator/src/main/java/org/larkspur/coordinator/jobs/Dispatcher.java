@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,6 +43,9 @@ final class Dispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
     private static final Duration BETWEEN_TRIES_TO_START = Duration.ofSeconds(1);
 
+    /** Starting a burst's threads takes seconds, and every submission needs the lock. So it is let go after this long, for as long. */
+    private static final Duration STARTING = Duration.ofMillis(10);
+
     private static final Duration BETWEEN_EXPIRIES = Duration.ofMinutes(1);
 
     /** After so long a job that may wait for hours gives up its place and memory. A restart is usually over sooner. */
@@ -49,6 +53,7 @@ final class Dispatcher {
 
     private static final class Tracked {
         final Job job;
+        final boolean isShort;
         /** Those of the attempt that it brings along, until that is taken up. */
         final Map<String, String> storedVersions;
         /** Opens when the job has ended, or the leader term has. */
@@ -61,8 +66,9 @@ final class Dispatcher {
 
         Optional<SiteWait> lastWait = Optional.empty();
 
-        Tracked(Job job, Map<String, String> storedVersions) {
+        Tracked(Job job, Map<String, String> storedVersions, boolean isShort) {
             this.job = job;
+            this.isShort = isShort;
             this.storedVersions = storedVersions;
         }
 
@@ -95,7 +101,9 @@ final class Dispatcher {
     private final Scheduler.Repetition checkpointing;
     private final ThreadFactory threads;
     private final Function<AttemptId, Optional<String>> waitReasons;
+    private final BooleanSupplier scriptsQueue;
     private long starts;
+    private boolean willGoOn;
     private boolean stopped;
     private boolean lacksThreads;
 
@@ -106,7 +114,9 @@ final class Dispatcher {
             JobLimits limits,
             HeapSuspects suspects,
             Function<AttemptId, Optional<String>> waitReasons,
+            BooleanSupplier scriptsQueue,
             ThreadFactory threads) {
+        this.scriptsQueue = scriptsQueue;
         JobDocuments documents = new JobDocuments(ledger);
         this.waitReasons = waitReasons;
         this.leaderTerm = leaderTerm;
@@ -178,21 +188,25 @@ final class Dispatcher {
     }
 
     /** Does nothing for a job that it has already. */
-    synchronized void enqueue(List<Job> jobs) {
+    synchronized void enqueue(List<Job> jobs, boolean areShort) {
         for (Job job : jobs) {
             if (!stopped && !job.hasEnded() && !tracked.containsKey(job.id())) {
                 Map<String, String> versions =
                         job.attempt() == 0 ? Map.of() : context.documents().storedVersions(job.id());
-                tracked.put(job.id(), new Tracked(job, versions));
+                tracked.put(job.id(), new Tracked(job, versions, areShort));
                 queue.add(job.analyst(), job.id());
+                if (areShort) {
+                    queue.noteShort(job.id());
+                }
             }
         }
         startWhatFits();
     }
 
-    synchronized void noteShort(JobId id) {
-        queue.noteShort(id);
-        startWhatFits();
+    /** Takes no lock. */
+    boolean isShort(JobId id) {
+        Tracked job = tracked.get(id);
+        return job != null && job.isShort;
     }
 
     /** Records the failure first and stops the thread second, so the job ends at once whatever the thread is at. */
@@ -408,7 +422,7 @@ final class Dispatcher {
 
     /** One that is about to be suspended for a long wait counts too, or the queue would start it again at once. */
     private synchronized Set<JobId> jobsIfAnyWaits(boolean hasOutage) {
-        boolean anyWaits = queue.waiting() > 0
+        boolean anyWaits = (queue.waiting() > 0 && (hasOutage || queue.isAtALimit()))
                 || context.memory().waiting() > 0
                 || (hasOutage && tracked.values().stream().anyMatch(job -> job.hasThread && job.attempt.waitsLonger()));
         return anyWaits
@@ -418,10 +432,21 @@ final class Dispatcher {
                 : Set.of();
     }
 
+    private synchronized void goOnStarting() {
+        willGoOn = false;
+        startWhatFits();
+    }
+
     private synchronized void startWhatFits() {
-        while (!stopped) {
-            Optional<JobId> next = queue.next();
+        queue.noteScriptsQueue(scriptsQueue.getAsBoolean());
+        long began = System.nanoTime();
+        for (boolean mustPause = false; !stopped; mustPause = System.nanoTime() - began > STARTING.toNanos()) {
+            Optional<JobId> next = mustPause ? queue.nextShort() : queue.next();
             if (next.isEmpty()) {
+                if (mustPause && !willGoOn) {
+                    willGoOn = true;
+                    var _ = deadlines.schedule(this::goOnStarting, STARTING.toNanos(), TimeUnit.NANOSECONDS);
+                }
                 return;
             }
             Tracked job = tracked.get(next.get());

@@ -39,6 +39,10 @@ final class Explainer implements AutoCloseable {
         }
     }
 
+    boolean hasBacklog() {
+        return queue.hasBacklog();
+    }
+
     @Override
     public void close() {
         workers.shutdownNow();

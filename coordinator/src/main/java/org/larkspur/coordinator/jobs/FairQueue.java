@@ -22,7 +22,8 @@ import org.larkspur.coordinator.federation.Availability;
  * Decides which job runs next: one of the highest priority, and of those the oldest of the analyst who has the fewest running.
  * So that no job waits for ever, one that has waited ten minutes takes every tenth place, whatever its priority.
  * A job that needs a missing site is passed over, and one that is running gives up its place if another can use it. So it is
- * with a slow site's jobs, but only within a priority. When all places are taken, a tenth as many again are open to short jobs. Not thread-safe.
+ * with a slow site's jobs, but only within a priority. When all places are taken, a tenth as many again are open to short jobs.
+ * While scripts queue to be planned, long jobs leave them the processor for a while, since their analysts wait for an answer. Not thread-safe.
  */
 final class FairQueue {
     /** Bounds the jobs that start out of turn, only to fail. */
@@ -31,6 +32,9 @@ final class FairQueue {
     private static final int PLACES_FOR_A_SPARE_ONE = 10;
     private static final int PLACES_IN_A_ROUND = 10;
     static final Duration LONG_WAIT = Duration.ofMinutes(10);
+
+    /** So that a stream of scripts cannot keep the sites idle. */
+    static final Duration LONGEST_YIELD = Duration.ofSeconds(20);
 
     private record Candidate(AnalystId analyst, JobId job, int priority, int running) {}
 
@@ -49,6 +53,7 @@ final class FairQueue {
     private final Set<JobId> inSparePlaces = new HashSet<>();
     private final LongSupplier nanos;
     private Map<JobId, Availability> availability = Map.of();
+    private boolean scriptsQueue;
     private int running;
     private int waiting;
     private long placesGiven;
@@ -72,9 +77,26 @@ final class FairQueue {
         }
     }
 
+    void noteScriptsQueue(boolean toBePlanned) {
+        scriptsQueue = toBePlanned;
+    }
+
     /** Takes a job that may start, and counts it as running. */
     Optional<JobId> next() {
-        return nextInTurn().or(this::nextShort).or(this::nextToFail).map(next -> start(next.analyst, next.job));
+        return nextInTurn()
+                .or(this::nextForASparePlace)
+                .or(this::nextToFail)
+                .map(next -> start(next.analyst, next.job));
+    }
+
+    /** The same, but only a short job. */
+    Optional<JobId> nextShort() {
+        return nextForASparePlace().map(next -> start(next.analyst, next.job));
+    }
+
+    /** Whether all places are taken, or all of some analyst's. */
+    boolean isAtALimit() {
+        return running >= limits.running() || shares.keySet().stream().anyMatch(this::isAtCap);
     }
 
     /** Replaces what was known of the jobs' sites. A job that is not listed comes after those that are known to get on. */
@@ -139,7 +161,7 @@ final class FairQueue {
         return limits.running() - running + inSparePlaces.size();
     }
 
-    private Optional<Candidate> nextShort() {
+    private Optional<Candidate> nextForASparePlace() {
         if (shortJobs.isEmpty() || inSparePlaces.size() >= limits.running() / PLACES_FOR_A_SPARE_ONE) {
             return Optional.empty();
         }
@@ -167,10 +189,18 @@ final class FairQueue {
         return shares.entrySet().stream()
                 .filter(share -> share.getValue().running.size() < mostPerAnalyst)
                 .flatMap(share -> candidates(share.getKey(), share.getValue()))
-                .filter(next -> mayStart.test(next.job))
+                .filter(next -> mayStart.test(next.job) && !yields(next.job, next.priority))
                 .min(Comparator.<Candidate>comparingInt(next -> -next.priority)
                         .thenComparing(next -> isSlow(next.job))
                         .thenComparingInt(Candidate::running));
+    }
+
+    private boolean yields(JobId job, int priority) {
+        return scriptsQueue
+                && priority <= 0
+                && !shortJobs.contains(job)
+                && availability.get(job) != Availability.UNREACHABLE
+                && nanos.getAsLong() - addedAt.get(job) < LONGEST_YIELD.toNanos();
     }
 
     private boolean isSlow(JobId job) {
@@ -224,6 +254,9 @@ final class FairQueue {
         }
         if (availability.get(job) == Availability.DELAYED) {
             return Optional.of("a site that it needs, which cannot be reached just now");
+        }
+        if (yields(job, priorities.applyAsInt(analyst, job))) {
+            return Optional.of("a burst of scripts to be checked");
         }
         return Optional.of(
                 isAtCap(analyst)

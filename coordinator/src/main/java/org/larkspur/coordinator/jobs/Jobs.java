@@ -91,9 +91,10 @@ public final class Jobs implements Leadership, AutoCloseable {
     @Override
     public void lead(LeaderTerm leaderTerm) {
         AttemptSeries.beginAfterALoss(ledger, leaderTerm);
-        Dispatcher next = new Dispatcher(leaderTerm, ledger, engine, limits, suspects, waitReasons, threads);
+        Dispatcher next = new Dispatcher(
+                leaderTerm, ledger, engine, limits, suspects, waitReasons, explainer::hasBacklog, threads);
         try {
-            next.enqueue(ledger.unfinished());
+            next.enqueue(ledger.unfinished(), false);
         } finally {
             dispatcher = next;
         }
@@ -139,11 +140,8 @@ public final class Jobs implements Leadership, AutoCloseable {
         Planned plan = planOf(request);
         JobDocuments.accept(leading.leaderTerm(), id, requestId, request, plan.document);
         LOG.info("job {}: accepted from {}", id, analyst);
-        leading.enqueue(List.of(ledger.job(id).orElseThrow()));
+        leading.enqueue(List.of(ledger.job(id).orElseThrow()), plan.isShort);
         Optional.ofNullable(request.resumes()).ifPresent(leading.resumable()::forget);
-        if (plan.isShort) {
-            leading.noteShort(id);
-        }
         return id;
     }
 
@@ -280,6 +278,12 @@ public final class Jobs implements Leadership, AutoCloseable {
     public boolean isPending(AttemptId attempt) {
         Dispatcher current = dispatcher;
         return current != null && current.isPending(attempt);
+    }
+
+    /** Whether this leader has planned its job, and found few round trips and bytes. Takes no lock. */
+    public boolean isShort(AttemptId attempt) {
+        Dispatcher current = dispatcher;
+        return current != null && current.isShort(attempt.job());
     }
 
     /** The versions that the sites must keep for jobs. Empty until this leader knows them. Takes no lock. */

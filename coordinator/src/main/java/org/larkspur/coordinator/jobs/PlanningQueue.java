@@ -31,11 +31,12 @@ final class PlanningQueue {
     /** A script that costs less may take one more thread, in case all the others plan for a minute. */
     private static final long CHEAP = Duration.ofMillis(20).toNanos();
 
+    private static final long COLD_START = Duration.ofMillis(500).toNanos();
     private static final int SCRIPTS_REMEMBERED = 10_000;
 
     private final int threads;
     private final LongSupplier nanos;
-    private final Lru<String, Long> leastCosts = new Lru<>(SCRIPTS_REMEMBERED);
+    private final Lru<String, Long> costs = new Lru<>(SCRIPTS_REMEMBERED);
     private final Map<AnalystId, Integer> planning = new HashMap<>();
     private final SortedSet<Turn> waiting =
             new TreeSet<>(Comparator.<Turn>comparingLong(turn -> turn.place).thenComparingLong(turn -> turn.number));
@@ -71,11 +72,10 @@ final class PlanningQueue {
             begun.await();
         }
 
-        /** The least is kept, since a script's first planning also pays for loading and compiling code. */
+        /** What may have gone on loading and compiling code at most doubles the estimate, or a mean would wait behind a whole burst. */
         void took(long cpuNanos) {
             synchronized (PlanningQueue.this) {
-                leastCosts.keep(
-                        digest, Math.min(cpuNanos, leastCosts.find(digest).orElse(cpuNanos)));
+                costs.keep(digest, Math.max(cpuNanos - COLD_START, Math.min(cpuNanos, 2 * cost + 1)));
             }
         }
 
@@ -98,12 +98,16 @@ final class PlanningQueue {
             if (busy + waiting.size() >= MOST_WAITING) {
                 throw new Overloaded("too many scripts are waiting to be checked");
             }
-            Turn turn =
-                    new Turn(analyst, digest, leastCosts.find(digest).orElse(NANOS_FOR_A_CHARACTER * script.length()));
+            Turn turn = new Turn(analyst, digest, costs.find(digest).orElse(NANOS_FOR_A_CHARACTER * script.length()));
             waiting.add(turn);
             beginWhatFits();
             return turn;
         }
+    }
+
+    /** Whether more scripts wait than its threads, all busy, can take at their next turn. */
+    synchronized boolean hasBacklog() {
+        return busy >= threads && waiting.size() > threads;
     }
 
     private void beginWhatFits() {

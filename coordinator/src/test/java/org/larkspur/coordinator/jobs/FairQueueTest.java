@@ -52,6 +52,29 @@ class FairQueueTest {
     }
 
     @Test
+    void longJobsWaitForABurstOfScriptsToBePlannedButOnlyForAWhile() {
+        AnalystId ada = new AnalystId("ada");
+        AnalystId bob = new AnalystId("bob");
+        priorities.put("urgent", 1);
+        queue.noteScriptsQueue(true);
+        List.of("long", "mean", "urgent").forEach(name -> queue.add(ada, new JobId(name)));
+        queue.noteShort(new JobId("mean"));
+
+        assertThat(queue.next()).contains(new JobId("urgent"));
+        queue.remove(ada, new JobId("urgent"));
+        assertThat(queue.next()).contains(new JobId("mean"));
+        assertThat(queue.next()).isEmpty();
+        assertThat(queue.reasonToWait(ada, new JobId("long"))).contains("a burst of scripts to be checked");
+
+        nanos.addAndGet(FairQueue.LONGEST_YIELD.toNanos());
+        queue.add(bob, new JobId("late"));
+        assertThat(queue.next()).contains(new JobId("long"));
+        assertThat(queue.next()).isEmpty();
+        queue.noteScriptsQueue(false);
+        assertThat(queue.next()).contains(new JobId("late"));
+    }
+
+    @Test
     void anAnalystsDelayedJobsGiveTheirPlacesOnlyToJobsThatCanGetOn() {
         assertThat(submit(DELAYED, "ada1", "ada2", "ada3")).containsExactly("ada1", "ada2");
         assertThat(submit(AVAILABLE, "ada4", "ada5", "ada6")).containsExactly("ada4", "ada5");

@@ -50,6 +50,19 @@ class PlanningQueueTest {
     }
 
     @Test
+    void aMeanWhoseFirstPlanningMetColdCodeStillPassesABurst() {
+        try (Turn first = join(MEAN)) {
+            first.took(Duration.ofMillis(300).toNanos());
+        }
+        IntStream.range(0, 4).forEach(_ -> join(FIT));
+        assertThat(queue.hasBacklog()).isFalse();
+        join(FIT);
+
+        assertThat(queue.hasBacklog()).isTrue();
+        assertThat(join(MEAN).hasBegun()).isTrue();
+    }
+
+    @Test
     void oneAnalystTakesHalfTheThreadsAndTheQueueHasALimit() {
         List<Turn> own = IntStream.range(1, PlanningQueue.MOST_WAITING)
                 .mapToObj(_ -> queue.join(new AnalystId("ada"), MEAN))
