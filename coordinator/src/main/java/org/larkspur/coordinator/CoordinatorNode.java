@@ -178,7 +178,12 @@ public final class CoordinatorNode implements AutoCloseable {
         MembershipReview membership = new MembershipReview(config.siteIds(), register, hub::isMissed);
         own(LinkServer.listen(
                 new InetSocketAddress(config.bindHost(), config.sitePort()), credentials, hub, ledger.protocol()));
-        Jobs jobs = own(new Jobs(ledger, config.markDir(), new Driver(hub), JobLimits.STANDARD, hub::waitingFor));
+        Jobs jobs = own(new Jobs(
+                ledger,
+                config.markDir(),
+                new Driver(hub),
+                JobLimits.STANDARD.among(config.sites().size()),
+                hub::waitingFor));
         hub.keepVersionsWhile(jobs::isPending);
         hub.putFirst(jobs::isShort);
         hub.holdVersions(jobs::heldVersions);

@@ -7,12 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.larkspur.coordinator.ledger.Succession.Candidacy;
 
 /**
  * Decides from a leader's polls whether a peer should lead instead: one that has been better placed for a while.
  * It is better placed if it hears all the sites of more running jobs, or of as many and more
  * sites. The lead never goes to a peer that is worse placed, so it cannot go round in a circle while the same jobs run.
+ * It must also have heard one and the same site throughout that the leader has not. A busy leader of many sites always lacks one or another, and
+ * its successor would be as busy.
  */
 final class SuccessorChoice {
     /** A site that comes back dials all coordinators well within this time. */
@@ -33,6 +37,11 @@ final class SuccessorChoice {
         peers.keySet().retainAll(answers.keySet());
         answers.forEach((name, answer) -> {
             Peer peer = peers.computeIfAbsent(name, Peer::new);
+            peer.noteSitesOnlyItHears(
+                    answer.sites().stream()
+                            .filter(site -> !own.sites().contains(site))
+                            .collect(Collectors.toSet()),
+                    nanos);
             peer.noteAdvantage(
                     new Advantage(servedBy(answer, jobs) - servedBy(own, jobs), heardBy(answer) - heardBy(own)), nanos);
         });
@@ -66,6 +75,7 @@ final class SuccessorChoice {
         private final String name;
         private Advantage advantage = new Advantage(0, 0);
         private long aheadSince;
+        private final Map<String, Long> onlyItHearsSince = new HashMap<>();
 
         Peer(String name) {
             this.name = name;
@@ -78,8 +88,16 @@ final class SuccessorChoice {
             advantage = now;
         }
 
+        void noteSitesOnlyItHears(Set<String> sites, long nanos) {
+            onlyItHearsSince.keySet().retainAll(sites);
+            sites.forEach(site -> onlyItHearsSince.putIfAbsent(site, nanos));
+        }
+
         Optional<String> reasonToLead(long nanos) {
-            if (advantage.sign() > 0 && nanos - aheadSince >= PATIENCE.toNanos()) {
+            LongPredicate hasLasted = since -> nanos - since >= PATIENCE.toNanos();
+            if (advantage.sign() > 0
+                    && hasLasted.test(aheadSince)
+                    && onlyItHearsSince.values().stream().anyMatch(hasLasted::test)) {
                 return Optional.of(
                         advantage.jobs() > 0
                                 ? "it hears all the sites of %d more jobs".formatted(advantage.jobs())

@@ -51,6 +51,15 @@ class SuccessorChoiceTest {
                 .isEmpty();
     }
 
+    @Test
+    void aBusyLeaderStaysThoughSomeSiteIsAlwaysLate() {
+        jobs = List.of(ALL);
+        List<Candidacy> inTurn = List.of(hearing("north", "south"), hearing("south", "west"), hearing("west", "north"));
+
+        assertThat(secondOfHandOver(at -> inTurn.get(at / 10 % 3), _ -> new Candidacy(ALL)))
+                .isEmpty();
+    }
+
     private static Candidacy hearing(String... sites) {
         return new Candidacy(Set.of(sites));
     }

@@ -75,6 +75,14 @@ class FairQueueTest {
     }
 
     @Test
+    void aLargeConsortiumHasFewerPlaces() {
+        assertThat(JobLimits.STANDARD.among(20)).isEqualTo(JobLimits.STANDARD);
+        assertThat(JobLimits.STANDARD.among(100))
+                .extracting(JobLimits::running, JobLimits::runningPerAnalyst, JobLimits::unfinished)
+                .containsExactly(200, 50, 10_000);
+    }
+
+    @Test
     void anAnalystsDelayedJobsGiveTheirPlacesOnlyToJobsThatCanGetOn() {
         assertThat(submit(DELAYED, "ada1", "ada2", "ada3")).containsExactly("ada1", "ada2");
         assertThat(submit(AVAILABLE, "ada4", "ada5", "ada6")).containsExactly("ada4", "ada5");

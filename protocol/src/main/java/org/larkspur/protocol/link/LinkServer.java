@@ -24,7 +24,10 @@ import org.slf4j.LoggerFactory;
 /** Takes the sites' calls over gRPC and mutual TLS. */
 public final class LinkServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LinkServer.class);
-    private static final int THREADS = 2;
+
+    /** They decrypt, hash and add up all replies, and a heartbeat waits behind those of its thread. */
+    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 16);
+
     private static final int MAX_FRAME_BYTES = 48 << 20;
     /** Generous, because the sites' queues share the bytes of a step. */
     private static final long MAX_QUEUED_BYTES = 1L << 30;
