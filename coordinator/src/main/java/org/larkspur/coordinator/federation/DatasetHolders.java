@@ -11,12 +11,14 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.Wire;
+import org.larkspur.protocol.codec.Announcement;
 
 /**
  * Which sites hold each dataset. The leader tells the holders, and each stores the list. A ledger that was put back may have forgotten a
@@ -194,8 +196,20 @@ final class DatasetHolders {
                 .or(() -> unheardRivalOf(newcomer, proposed).map(Member::site));
     }
 
+    /** Puts these sites on the lists of all that they have announced. It takes no lock unless one is missing, since every job calls it. */
+    void include(Set<SiteId> sites) {
+        Map<DatasetName, HolderList> now = lists.byDataset();
+        Predicate<Member> isListed = member -> member.announcement().stream()
+                .flatMap(Announcement::datasets)
+                .allMatch(dataset ->
+                        now.containsKey(dataset) && now.get(dataset).sites().contains(member.site()));
+        if (!sites.stream().map(roster::get).allMatch(isListed)) {
+            revise();
+        }
+    }
+
     /** Brings the lists up to date, and returns what they rest on. It takes each member's lock. */
-    synchronized Map<Member, SiteClaim> revise() {
+    private synchronized Map<Member, SiteClaim> revise() {
         Map<Member, SiteClaim> claims = new HashMap<>();
         roster.all().forEach(member -> claims.put(member, member.claim()));
         Map<DatasetName, SortedSet<SiteId>> holders = new HashMap<>();

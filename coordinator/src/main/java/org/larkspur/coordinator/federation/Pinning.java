@@ -150,7 +150,7 @@ final class Pinning {
         SortedMap<SiteId, Announcement> pinned = new TreeMap<>();
         if (!sites.isEmpty()) {
             // A site that has just announced itself must be on the lists that go with the request.
-            hub.holders().revise();
+            hub.holders().include(sites);
             Wire.Open open = requestTo(sites);
             SortedMap<SiteId, SiteReply.Outcome> outcomes = trips.make(
                             sites, (site, stamp, _, _) -> message(open, site, stamp, resumed.get(site)))
