@@ -806,6 +806,8 @@
 - [7701](7701-answers-are-added-as-they-arrive.md) Answers are added as they arrive
 - [7702](7702-short-jobs-go-first.md) Short jobs go first
 - [7801](7801-progress-that-is-known.md) Progress only where it is known
+- [8500](8500-where-a-mean-waits.md) Where a submission and a mean wait
+- [8501](8501-a-busy-leader-of-100-sites.md) A busy leader of 100 sites
 
 ## The ledger and its replicas (`ledger`)
 
@@ -908,6 +910,7 @@
 - [5340](5340-four-holes-in-the-ledgers-id-and-the-holders-lists.md) Four holes in the ledger's id and the lists of holders
 - [6200](6200-a-job-says-whom-it-leaves-out.md) A job says whom it leaves out
 - [6800](6800-a-forgotten-holder-outlasts-its-last-witness.md) A forgotten holder outlasts the one site that remembers it
+- [8502](8502-a-snapshot-with-memory.md) A leader that is put back with its memory
 
 ## Access, logs and operation (`operations`)
 
