@@ -39,7 +39,13 @@ final class JobRoutes {
         JobBody body = JobBody.read(analyst, http);
         OpenRequest.of(http).requireToken();
         checkCanPlan(body);
-        accepted(http, jobs.submit(new LibraryCalls(jobs).completed(body.request()), body.requestId()));
+        LibraryCalls calls = new LibraryCalls(jobs);
+        Optional<JobId> earlier = jobs.requested(analyst, body.requestId());
+        accepted(
+                http,
+                earlier.isPresent()
+                        ? calls.sentAgain(body.request(), earlier.get())
+                        : jobs.submit(calls.completed(body.request()), body.requestId()));
     }
 
     static void accepted(Context http, JobId id) {

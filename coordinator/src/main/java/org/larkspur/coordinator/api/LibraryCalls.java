@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -33,6 +34,19 @@ record LibraryCalls(Jobs jobs) {
     private static final int MOST_CELLS = 1 << 16;
 
     JobRequest completed(JobRequest request) throws IOException, InterruptedException {
+        return completed(request, Map.of());
+    }
+
+    /** Returns the earlier job, if the request is the same. The jobs of its models may be gone by now, or of an older library. */
+    JobId sentAgain(JobRequest request, JobId earlier) throws IOException, InterruptedException {
+        return jobs.repeated(
+                earlier,
+                completed(
+                        request, jobs.documents().request(earlier).submission().args()));
+    }
+
+    private JobRequest completed(JobRequest request, Map<String, Object> stored)
+            throws IOException, InterruptedException {
         Submission asked = request.submission();
         String script = Procedures.expand(asked.script());
         SortedMap<String, Object> args = new TreeMap<>(asked.args());
@@ -41,10 +55,13 @@ record LibraryCalls(Jobs jobs) {
             if (parameter.type() == Parameter.Type.MODEL_OF
                     && asked.args().get(parameter.name()) instanceof String text
                     && text.startsWith(Model.OF_A_JOB)) {
+                String named = text.split(" ", 2)[0];
                 args.put(
                         parameter.name(),
-                        modelOf(text.split(" ", 2)[0].substring(Model.OF_A_JOB.length()), parameter, asked)
-                                .text());
+                        stored.get(parameter.name()) instanceof String model && model.startsWith(named + " ")
+                                ? model
+                                : modelOf(named.substring(Model.OF_A_JOB.length()), parameter, asked)
+                                        .text());
             }
         }
         return new JobRequest(new Submission(asked.analyst(), script, args, asked.choice(), null), request.options());

@@ -132,7 +132,7 @@ public final class Jobs implements Leadership, AutoCloseable {
         Dispatcher leading = leading();
         Optional<Job> earlier = ledger.requested(analyst, requestId);
         if (earlier.isPresent()) {
-            return repeated(earlier.get(), request);
+            return repeated(earlier.get().id(), request);
         }
         leading.checkRoomFor(analyst);
         documents.checkRoomForJob(analyst);
@@ -300,20 +300,21 @@ public final class Jobs implements Leadership, AutoCloseable {
         explainer.close();
     }
 
-    private JobId repeated(Job earlier, JobRequest request) throws IOException {
-        JobRequest accepted = documents.request(earlier.id());
+    /** @throws RequestIdReused unless that job was submitted with this request */
+    public JobId repeated(JobId earlier, JobRequest request) throws IOException {
+        JobRequest accepted = documents.request(earlier);
         Submission first = accepted.submission();
         String script = request.submission().script();
         if (Procedures.isEditionOf(first.script(), script)) {
             first = new Submission(first.analyst(), script, first.args(), first.choice(), first.repeats());
         }
         if (!first.equals(request.submission())) {
-            throw new RequestIdReused(earlier.id(), difference(first, request.submission()));
+            throw new RequestIdReused(earlier, difference(first, request.submission()));
         }
         if (!accepted.options().equals(request.options())) {
-            throw new RequestIdReused(earlier.id(), "another tolerance, wait or forced plan");
+            throw new RequestIdReused(earlier, "another tolerance, wait or forced plan");
         }
-        return earlier.id();
+        return earlier;
     }
 
     private static String difference(Submission first, Submission second) {

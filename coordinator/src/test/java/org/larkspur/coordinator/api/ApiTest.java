@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.larkspur.algebra.Submission;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.library.Procedures;
 import org.larkspur.coordinator.Analyst;
@@ -155,6 +158,20 @@ class ApiTest {
         }
         assertThat(ada.submit("{'args': {'y': 1000.0, 'x': 0.5, 'rows': 2}, 'script': 'draw', 'request_id': 'once'}"))
                 .isEqualTo(id);
+    }
+
+    @Test
+    void aRequestThatIsSentAgainNeedsItsModelsJobNoLonger() throws Exception {
+        Submission stored = new Submission(
+                new AnalystId("ada"),
+                Procedures.expand("library:validate"),
+                new TreeMap<>(Map.of("model", "job:gone round at lender-01; model_beta 1x1 0.5")));
+        JobId first = cluster.leader().jobs.submit(new JobRequest(stored, RunOptions.DEFAULT), "r");
+        String body = "{'script': 'library:validate', 'args': {'model': 'job:%s'}, 'request_id': '%s'}";
+
+        assertThat(ada.submit(body.formatted("gone", "r"))).isEqualTo(first.name());
+        assertThat(ada.post("/v1/jobs", body.formatted("gone", "new")).status()).isEqualTo(422);
+        assertThat(ada.post("/v1/jobs", body.formatted("go", "r")).status()).isEqualTo(422);
     }
 
     @Test
