@@ -223,7 +223,7 @@ public final class CoordinatorNode implements AutoCloseable {
     private static Optional<Succession.Candidacy> candidacy(Hub hub, Credentials credentials) {
         Set<String> heard = hub.sitesHeard().stream().map(SiteId::name).collect(Collectors.toSet());
         return Optional.of(new Succession.Candidacy(heard))
-                .filter(_ -> Instant.now().isBefore(credentials.validUntil()));
+                .filter(_ -> hub.keepsUp() && Instant.now().isBefore(credentials.validUntil()));
     }
 
     private static void measure(MeterRegistry meters, Ledger ledger, Jobs jobs, Hub hub) {

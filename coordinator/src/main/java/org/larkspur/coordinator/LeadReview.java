@@ -34,7 +34,7 @@ final class LeadReview implements AutoCloseable {
     private long restNanos;
     private long restsUntil;
 
-    /** @param own empty while this coordinator should not be given the lead */
+    /** @param own empty while this coordinator should not be given the lead, nor be judged by the sites that it hears */
     LeadReview(
             Ledger ledger,
             Set<String> sites,
@@ -57,13 +57,14 @@ final class LeadReview implements AutoCloseable {
     }
 
     private void poll() {
-        if (ledger.status().role() != ReplicaStatus.Role.LEADER || nanos.getAsLong() - restsUntil < 0) {
+        Optional<Candidacy> mine = own.get();
+        if (mine.isEmpty()
+                || ledger.status().role() != ReplicaStatus.Role.LEADER
+                || nanos.getAsLong() - restsUntil < 0) {
             choice.forget();
             return;
         }
-        own.get()
-                .flatMap(mine ->
-                        choice.after(mine, ledger.succession().askPeers(), sitesOfJobs.get(), nanos.getAsLong()))
+        choice.after(mine.get(), ledger.succession().askPeers(), sitesOfJobs.get(), nanos.getAsLong())
                 .ifPresent(this::handOver);
     }
 

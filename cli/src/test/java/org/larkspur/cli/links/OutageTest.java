@@ -147,6 +147,20 @@ class OutageTest {
     }
 
     @Test
+    void aCoordinatorWhoseTimerWasLateIsNotJudgedUntilItsSitesCouldReturn() throws Exception {
+        world.started().advance(5);
+        assertThat(world.hub().keepsUp()).isTrue();
+        world.setPaused(FIRST, true);
+        world.advance(9);
+        world.setPaused(FIRST, false);
+
+        world.advance(14);
+        assertThat(world.hub().keepsUp()).isFalse();
+        world.advance(2);
+        assertThat(world.hub().keepsUp()).isTrue();
+    }
+
+    @Test
     void theDeadlineHoldsWhenAFollowerTakesOver() throws Exception {
         world.started().cut(LENDER);
         world.advance(60);

@@ -59,7 +59,11 @@ final class Inbound implements Link.Listener {
                 if (member.announced(link, lastAnnounced.get())) {
                     hub.reconnected(member.site());
                 }
-                hub.recordAnnouncements();
+                // That takes the hub's lock on a thread of many links. For a site that has only dialled again, the next
+                // tick will do.
+                if (!member.isRecordedAs(lastAnnounced.get())) {
+                    hub.recordAnnouncements();
+                }
             }
             case HEARTBEAT -> member.heard(message.getHeartbeat(), hub.term());
             case REPLY -> {

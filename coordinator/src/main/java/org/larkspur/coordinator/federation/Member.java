@@ -127,11 +127,17 @@ final class Member {
     }
 
     /** Whether it has announced a change that the catalog will show once it is written. */
-    synchronized boolean isAheadOfCatalog() {
-        return durable.isPresent()
+    boolean isAheadOfCatalog() {
+        // Every job asks, so they are compared outside the lock. In this order, a write meanwhile only makes it wait.
+        Optional<Announcement> shown = durable;
+        return shown.isPresent()
                 && toRecord()
-                        .filter(news -> !AnnouncedTerms.of(news).equals(AnnouncedTerms.of(durable.get())))
+                        .filter(news -> !AnnouncedTerms.of(news).equals(AnnouncedTerms.of(shown.get())))
                         .isPresent();
+    }
+
+    boolean isRecordedAs(Announcement news) {
+        return durable.map(AnnouncedTerms::of).equals(Optional.of(AnnouncedTerms.of(news)));
     }
 
     Optional<Anchor> anchor() {
