@@ -178,8 +178,14 @@ public final class CoordinatorNode implements AutoCloseable {
         MembershipReview membership = new MembershipReview(config.siteIds(), register, hub::isMissed);
         own(LinkServer.listen(
                 new InetSocketAddress(config.bindHost(), config.sitePort()), credentials, hub, ledger.protocol()));
-        Jobs jobs = own(new Jobs(ledger, config.markDir(), new Driver(hub), JobLimits.STANDARD, hub::waitingFor));
+        Jobs jobs = own(new Jobs(
+                ledger,
+                config.markDir(),
+                new Driver(hub),
+                JobLimits.STANDARD.among(config.sites().size()),
+                hub::waitingFor));
         hub.keepVersionsWhile(jobs::isPending);
+        hub.putFirst(jobs::isShort);
         hub.holdVersions(jobs::heldVersions);
         FatalErrors.beforeExit(jobs::dying);
         // The leader term ends before any part goes, so that no job is failed for what stopping does to it.
@@ -217,7 +223,7 @@ public final class CoordinatorNode implements AutoCloseable {
     private static Optional<Succession.Candidacy> candidacy(Hub hub, Credentials credentials) {
         Set<String> heard = hub.sitesHeard().stream().map(SiteId::name).collect(Collectors.toSet());
         return Optional.of(new Succession.Candidacy(heard))
-                .filter(_ -> Instant.now().isBefore(credentials.validUntil()));
+                .filter(_ -> hub.keepsUp() && Instant.now().isBefore(credentials.validUntil()));
     }
 
     private static void measure(MeterRegistry meters, Ledger ledger, Jobs jobs, Hub hub) {

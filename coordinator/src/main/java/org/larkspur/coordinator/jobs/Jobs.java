@@ -91,9 +91,10 @@ public final class Jobs implements Leadership, AutoCloseable {
     @Override
     public void lead(LeaderTerm leaderTerm) {
         AttemptSeries.beginAfterALoss(ledger, leaderTerm);
-        Dispatcher next = new Dispatcher(leaderTerm, ledger, engine, limits, suspects, waitReasons, threads);
+        Dispatcher next = new Dispatcher(
+                leaderTerm, ledger, engine, limits, suspects, waitReasons, explainer::hasBacklog, threads);
         try {
-            next.enqueue(ledger.unfinished());
+            next.enqueue(ledger.unfinished(), false);
         } finally {
             dispatcher = next;
         }
@@ -131,7 +132,7 @@ public final class Jobs implements Leadership, AutoCloseable {
         Dispatcher leading = leading();
         Optional<Job> earlier = ledger.requested(analyst, requestId);
         if (earlier.isPresent()) {
-            return repeated(earlier.get(), request);
+            return repeated(earlier.get().id(), request);
         }
         leading.checkRoomFor(analyst);
         documents.checkRoomForJob(analyst);
@@ -139,11 +140,8 @@ public final class Jobs implements Leadership, AutoCloseable {
         Planned plan = planOf(request);
         JobDocuments.accept(leading.leaderTerm(), id, requestId, request, plan.document);
         LOG.info("job {}: accepted from {}", id, analyst);
-        leading.enqueue(List.of(ledger.job(id).orElseThrow()));
+        leading.enqueue(List.of(ledger.job(id).orElseThrow()), plan.isShort);
         Optional.ofNullable(request.resumes()).ifPresent(leading.resumable()::forget);
-        if (plan.isShort) {
-            leading.noteShort(id);
-        }
         return id;
     }
 
@@ -282,6 +280,12 @@ public final class Jobs implements Leadership, AutoCloseable {
         return current != null && current.isPending(attempt);
     }
 
+    /** Whether this leader has planned its job, and found few round trips and bytes. Takes no lock. */
+    public boolean isShort(AttemptId attempt) {
+        Dispatcher current = dispatcher;
+        return current != null && current.isShort(attempt.job());
+    }
+
     /** The versions that the sites must keep for jobs. Empty until this leader knows them. Takes no lock. */
     public Optional<Map<SiteId, Set<DataVersion>>> heldVersions() {
         return Optional.ofNullable(dispatcher).map(Dispatcher::heldVersions);
@@ -296,20 +300,21 @@ public final class Jobs implements Leadership, AutoCloseable {
         explainer.close();
     }
 
-    private JobId repeated(Job earlier, JobRequest request) throws IOException {
-        JobRequest accepted = documents.request(earlier.id());
+    /** @throws RequestIdReused unless that job was submitted with this request */
+    public JobId repeated(JobId earlier, JobRequest request) throws IOException {
+        JobRequest accepted = documents.request(earlier);
         Submission first = accepted.submission();
         String script = request.submission().script();
         if (Procedures.isEditionOf(first.script(), script)) {
             first = new Submission(first.analyst(), script, first.args(), first.choice(), first.repeats());
         }
         if (!first.equals(request.submission())) {
-            throw new RequestIdReused(earlier.id(), difference(first, request.submission()));
+            throw new RequestIdReused(earlier, difference(first, request.submission()));
         }
         if (!accepted.options().equals(request.options())) {
-            throw new RequestIdReused(earlier.id(), "another tolerance, wait or forced plan");
+            throw new RequestIdReused(earlier, "another tolerance, wait or forced plan");
         }
-        return earlier.id();
+        return earlier;
     }
 
     private static String difference(Submission first, Submission second) {
