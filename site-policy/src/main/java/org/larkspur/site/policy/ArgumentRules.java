@@ -82,7 +82,11 @@ final class ArgumentRules {
                 rules.cohort,
                 List.copyOf(rules.probes),
                 rules.uses.rarities(!signature.guardsPairs()),
-                Optional.of(rules.splits).filter(_ -> ofTheLibrary));
+                Optional.of(rules.splits).filter(_ -> ofTheLibrary),
+                ofTheLibrary
+                        && Boolean.TRUE.equals(args.get("newest"))
+                        && !rules.segments.readOutcome(rules.columns)
+                        && !rules.segments.readOutcome(rules.conditions));
     }
 
     private void judge(Parameter parameter, Object value) {

@@ -35,7 +35,8 @@ final class CheckedRows {
             Passes passes,
             Certificates certificates,
             PolicyChecks checks,
-            Workspace workspace) {
+            Workspace workspace,
+ boolean isOfExchange) {
         this.snapshot = passes.request().snapshot();
         this.segments = segments;
         this.screen = screen;
@@ -44,7 +45,7 @@ final class CheckedRows {
         this.certificates = certificates;
         this.checks = checks;
         this.workspace = workspace;
-        this.divisions = new Divisions(snapshot, segments, screen, rules(), this::countsOf);
+        this.divisions = new Divisions(snapshot, segments, screen, rules(), this::countsOf, isOfExchange);
         this.columns = new ColumnRule(snapshot, segments, rules(), this::countsOf);
     }
 

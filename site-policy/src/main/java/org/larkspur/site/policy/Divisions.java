@@ -13,8 +13,10 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
+import org.larkspur.algebra.bounds.Bound;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.GateProbe;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.Cohort;
@@ -36,13 +38,15 @@ final class Divisions {
     private final Screen screen;
     private final PartRules rules;
     private final Function<Table, PartCounts> counts;
+    private final boolean isOfExchange;
     private final Optional<Parts> partsOfJob;
     private final Map<DatasetName, Parts> allSegments = new HashMap<>();
     private final Map<Division, PartCounts.Census> censuses = new HashMap<>();
     private final Map<RowExpr, Optional<Parts>> cuts = new HashMap<>();
 
     Divisions(
-            Snapshot snapshot, Segments segments, Screen screen, PartRules rules, Function<Table, PartCounts> counts) {
+            Snapshot snapshot, Segments segments, Screen screen, PartRules rules, Function<Table, PartCounts> counts, boolean isOfExchange) {
+ this.isOfExchange = isOfExchange;
         this.snapshot = snapshot;
         this.segments = segments;
         this.screen = screen;
@@ -87,16 +91,51 @@ final class Divisions {
                 filter,
                 _ -> segments.cutBy(filter)
                         .filter(own ->
-                                partsOfJob.stream().allMatch(all -> all.and(own).equals(all))));
+                                partsOfJob.stream().allMatch(all -> all.and(own).equals(all)) && isKeptApart(filter)));
+    }
+
+    /** A view that waits has no segments for a call, except at the cuts that its arguments test. */
+    private boolean isKeptApart(RowExpr filter) {
+        Parts ofJob = segments.testedBy(screen.conditions().orElse(Set.of(filter)));
+        return segments.testedBy(List.of(filter)).starts().entrySet().stream()
+                .allMatch(column -> ServedParts.changesBy(column.getKey(), snapshot).isServed()
+                        || ofJob.starts().getOrDefault(column.getKey(), List.of()).containsAll(column.getValue()));
     }
 
     private Division of(Fragment fragment, Parts parts, Collection<RowExpr> cohort) {
+        Parts own = parts.within(besideOf(fragment));
+        ServedParts served = servedTo(fragment);
+        return served.pooling(own, () -> segments.testedBy(cohort))
+                .filter(_ -> !isOfExchange || served.ofViewsIn(own).stream().allMatch(Changes::isServed))
+                .map(pooled -> of(fragment, pooled, cohort, served.changesIn(pooled)))
+                .orElseGet(() -> of(fragment, own, cohort, served.ofViewsIn(own)));
+    }
+
+    private Set<DatasetName> besideOf(Fragment fragment) {
+        return segments.beside(fragment.cohort().base()).stream()
+                .map(Holding::dataset)
+                .collect(Collectors.toSet());
+    }
+
+    private ServedParts servedTo(Fragment fragment) {
+        boolean onlyCounts = screen.onlyCounts()
+                && (GateProbe.asksForADecision(fragment) || Bound.countedBy(fragment).isPresent() || countsRows(fragment))
+                && !segments.readOutcome(fragment.roots());
+        return new ServedParts(snapshot, fragment, onlyCounts);
+    }
+
+    private static boolean countsRows(Fragment fragment) {
+        return (fragment instanceof Fragment.Sums || fragment instanceof Fragment.Extremes)
+                && fragment.operands().stream()
+                        .flatMap(RecipeColumn::allOf)
+                        .allMatch(column ->
+                                column.step().op().isLogical() || column.step().op() instanceof RowOp.Constant);
+    }
+
+    private Division of(Fragment fragment, Parts own, Collection<RowExpr> cohort, List<Changes> changes) {
         DatasetName base = fragment.cohort().base();
         Table table = snapshot.tables().get(base);
-        Set<DatasetName> beside =
-                segments.beside(base).stream().map(Holding::dataset).collect(Collectors.toSet());
-        Parts own = parts.within(beside);
-        List<Changes> changes = changesOf(fragment, viewsOf(own, snapshot));
+        Set<DatasetName> beside = besideOf(fragment);
         NavigableSet<Long> batches = changes.stream()
                 .flatMap(some -> some.history().batches().stream())
                 .filter(row -> row > 0)
@@ -106,7 +145,7 @@ final class Divisions {
                         || !some.isServed()
                         || some.later().isPresent())
                 .toList();
-        Parts all = own.starts().isEmpty() ? own : own.and(allSegments.computeIfAbsent(base, segments::allBeside));
+        Parts all = own.starts().isEmpty() ? own : own.andOthersOf(allSegments.computeIfAbsent(base, segments::allBeside));
         SummedSet taken = SummedSet.where(cohort.stream()
                 .filter(filter -> beside.containsAll(filter.datasets()))
                 .collect(Collectors.toSet()));
@@ -114,33 +153,16 @@ final class Divisions {
                 .endingWithCohort(new Division(snapshot, table, own, all, taken, table.rows(), batches, rewrites));
     }
 
-    /** One for each column that cuts the parts. */
-    static Set<String> viewsOf(Parts parts, Snapshot snapshot) {
-        return parts.starts().keySet().stream()
-                .map(column -> Changes.viewBy(column.dataset(), column.declarationIn(snapshot)))
-                .collect(Collectors.toSet());
-    }
-
-    /** A cohort on several columns has no record of its own. It is held to the whole book's last step, if none of its views waits. */
-    private List<Changes> changesOf(Fragment fragment, Set<String> views) {
-        return Stream.concat(Stream.of(fragment.cohort().base()), RowExpr.datasetsOf(fragment.roots()).stream())
-                .distinct()
-                .sorted()
-                .map(snapshot.tables()::get)
-                .map(table -> views.stream()
-                        .map(table::changes)
-                        .filter(own -> views.size() == 1 || !own.isServed())
-                        .findFirst()
-                        .orElse(table.changes(Changes.WHOLE)))
-                .distinct()
-                .toList();
-    }
-
-    /** A view that has skipped versions is judged by all that changed meanwhile. But its parts add up to the whole, which has not. */
-    Optional<Division> wholeBookBeside(Fragment fragment, Division division) {
-        return changesOf(fragment, viewsOf(division.parts(), snapshot)).equals(changesOf(fragment, Set.of()))
-                ? Optional.empty()
-                : Optional.of(of(fragment, Parts.ONE, List.of()));
+    /**
+     * A view that has skipped versions is judged by all that changed meanwhile. But its parts add up to the whole book, and to the parts
+     * that those versions served, so each of these is judged since it was.
+     */
+    List<Division> besides(Fragment fragment, Division division) {
+        List<Division> others = new ArrayList<>();
+        servedTo(fragment)
+                .coarserThan(division.parts())
+                .forEach((parts, changes) -> others.add(of(fragment, parts, List.of(), changes)));
+        return others;
     }
 
     /** If its view is not answered from this version, or one of its parts is too small for any sum. */

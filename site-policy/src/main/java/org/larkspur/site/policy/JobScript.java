@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.approval.Subject;
@@ -11,6 +12,7 @@ import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.site.memory.KeptValues;
+import org.larkspur.site.store.Demand;
 import org.larkspur.site.store.Snapshot;
 
 /** The script of one attempt, and what the policy last made of it. */
@@ -73,14 +75,20 @@ public final class JobScript {
         return screen;
     }
 
-    /** The views that its arguments cut the rows by. Only a procedure's are known before its first step. */
-    public Set<String> viewsIn(Snapshot snapshot, Approvals approvals) {
-        Segments segments = approvals.segmentsOf(snapshot.holdings());
-        return Divisions.viewsOf(
-                approvals.screen(subject, call, snapshot.holdings()).conditions().orElse(Set.of()).stream()
-                        .flatMap(condition -> segments.cutBy(condition).stream())
-                        .reduce(Parts.ONE, Parts::and),
-                snapshot);
+    /**
+     * What it needs of the views that its arguments cut the rows by. Only a procedure's are known before its first step.
+     *
+     * @param joins whether it reads a dataset that the site does not hold
+     */
+    public Set<Demand> demandsIn(Snapshot snapshot, Approvals approvals, boolean joins) {
+        Screen own = approvals.screen(subject, call, snapshot.holdings());
+        Parts tested = approvals.segmentsOf(snapshot.holdings()).testedBy(own.conditions().orElse(Set.of()));
+        return tested.starts().entrySet().stream()
+                .map(column -> new Demand(
+                        ServedParts.viewBy(column.getKey(), snapshot),
+                        Optional.of(column.getValue()).filter(_ -> !joins),
+                        own.onlyCounts()))
+                .collect(Collectors.toSet());
     }
 
     /** The sums that the site must take for itself in this step. */

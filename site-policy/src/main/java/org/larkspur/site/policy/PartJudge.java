@@ -66,7 +66,7 @@ final class PartJudge {
             this.onlyCounts = countsRows(fragment) && !isForJob;
             this.divisions = Stream.concat(
                             (onlyCounts ? division.forCounts() : List.of(division)).stream(),
-                            site.divisions().wholeBookBeside(fragment, division).stream())
+                            site.divisions().besides(fragment, division).stream())
                     .toList();
         }
 

@@ -59,6 +59,13 @@ record Parts(SortedMap<StoredColumn, List<Double>> starts, List<RowExpr> folds) 
                         .toList());
     }
 
+    /** The same, with only those of their columns that these do not cut. */
+    Parts andOthersOf(Parts other) {
+        SortedMap<StoredColumn, List<Double>> all = new TreeMap<>(other.starts);
+        all.putAll(starts);
+        return new Parts(all, and(other).folds);
+    }
+
     /** Without what cuts only other datasets. */
     Parts within(Set<DatasetName> datasets) {
         SortedMap<StoredColumn, List<Double>> own = new TreeMap<>(starts);
@@ -68,6 +75,13 @@ record Parts(SortedMap<StoredColumn, List<Double>> starts, List<RowExpr> folds) 
                 folds.stream()
                         .filter(fold -> datasets.containsAll(fold.datasets()))
                         .toList());
+    }
+
+    /** With that column's segments pooled, except at these cuts. */
+    Parts cutOnlyAt(StoredColumn column, List<Double> cuts) {
+        SortedMap<StoredColumn, List<Double>> own = new TreeMap<>(starts);
+        own.computeIfPresent(column, (_, all) -> all.stream().filter(cuts::contains).toList());
+        return new Parts(own, folds);
     }
 
     Parts withoutFolds() {

@@ -35,6 +35,7 @@ final class ProcedureShapes implements Screen {
     private final List<Rarity> rarities;
     private final Optional<Splits> splits;
     private final Set<RowExpr> conditions;
+    private final boolean onlyCounts;
 
     /** What the arguments hand to the script, with the steps of each derived column. */
     private final Set<RowExpr> given;
@@ -52,7 +53,9 @@ final class ProcedureShapes implements Screen {
             Set<RowExpr> cohort,
             List<Probe> probes,
             List<Rarity> rarities,
-            Optional<Splits> splits) {
+            Optional<Splits> splits,
+            boolean onlyCounts) {
+        this.onlyCounts = onlyCounts;
         this.splits = splits;
         this.conditions = conditions;
         this.rarities = rarities;
@@ -88,6 +91,11 @@ final class ProcedureShapes implements Screen {
     @Override
     public Set<RowExpr> cohort() {
         return cohort;
+    }
+
+    @Override
+    public boolean onlyCounts() {
+        return onlyCounts;
     }
 
     @Override

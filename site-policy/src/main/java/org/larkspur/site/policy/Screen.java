@@ -45,6 +45,11 @@ public interface Screen {
         return Set.of();
     }
 
+    /** Whether the call asks for the newest rows that may be counted, and reads no outcome. */
+    default boolean onlyCounts() {
+        return false;
+    }
+
     /** For the library, which searches for its bins. Any other script's tests are those that the owner has read. */
     default Optional<Splits> splits() {
         return Optional.empty();

@@ -1,6 +1,7 @@
 package org.larkspur.site.policy;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -23,9 +24,15 @@ final class Segments {
     private final SitePolicy policy;
     private final SortedMap<DatasetName, Holding> holdings = new TreeMap<>();
     private final boolean ofCohort;
+    private final boolean cutsOnlyAsTested;
 
     /** @param ofCohort if not, they make a label or a flag, which may test any text column but no fold */
     Segments(SitePolicy policy, List<Holding> holdings, boolean ofCohort) {
+        this(policy, holdings, ofCohort, false);
+    }
+
+    private Segments(SitePolicy policy, List<Holding> holdings, boolean ofCohort, boolean cutsOnlyAsTested) {
+        this.cutsOnlyAsTested = cutsOnlyAsTested;
         this.policy = policy;
         holdings.forEach(holding -> this.holdings.put(holding.dataset(), holding));
         this.ofCohort = ofCohort;
@@ -51,6 +58,14 @@ final class Segments {
             all = all.and(own.get());
         }
         return Optional.of(all);
+    }
+
+    /** The columns that some conditions cut, each with only those cuts at which they change their value. */
+    Parts testedBy(Collection<RowExpr> conditions) {
+        Segments tests = new Segments(policy, List.copyOf(holdings.values()), ofCohort, true);
+        return conditions.stream()
+                .flatMap(condition -> tests.cutBy(condition).stream())
+                .reduce(Parts.ONE, Parts::and);
     }
 
     /** The datasets that have the same borrowers as this one. */
@@ -80,6 +95,13 @@ final class Segments {
         return holdings.containsKey(column.dataset())
                 && policy.outcomesOf(column.dataset())
                         .contains(declarationOf(column).name());
+    }
+
+    boolean readOutcome(Collection<RowExpr> recipes) {
+        return recipes.stream()
+                .flatMap(RecipeColumn::allOf)
+                .flatMap(column -> column.storedBeneath().stream())
+                .anyMatch(this::isOutcome);
     }
 
     int binsOfAnOutcome() {
@@ -147,7 +169,7 @@ final class Segments {
         if (cuts.isEmpty() && (ofCohort || !hasLevels(column))) {
             return Optional.empty();
         }
-        List<Double> starts = new ArrayList<>(cuts.orElse(List.of()));
+        List<Double> starts = new ArrayList<>(cuts.filter(_ -> !cutsOnlyAsTested).orElse(List.of()));
         IntStream.rangeClosed(2, column.levels().size()).forEach(code -> starts.add((double) code));
         if (column.kind() == Column.Kind.BOOLEAN) {
             starts.add(1.0);

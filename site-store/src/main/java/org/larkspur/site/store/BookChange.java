@@ -3,6 +3,7 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,9 +14,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
@@ -38,6 +41,8 @@ final class BookChange {
     private final boolean keepsClasses;
     private final Step whole;
     private final LongPredicate isNew;
+    private final Map<Integer, ClassTable.Pools> pools = new HashMap<>();
+    private Step older;
     private ClassTable classes;
     private ClassTable.Census census;
 
@@ -67,7 +72,7 @@ final class BookChange {
         if (keepsItsRows() || whole.turnover.kind() == Kind.ALL_NEW) {
             return Optional.empty();
         }
-        Optional<String> unmet = unmetIn(0, whole, List.of());
+        Optional<String> unmet = unmetIn(0, Changes.WHOLE, whole, List.of());
         return unmet.isPresent() || !keepsClasses ? unmet : shortCoverOf(0, List.of());
     }
 
@@ -110,45 +115,192 @@ final class BookChange {
                 .toList();
     }
 
-    /** @return the views that the new version serves. The whole book is the first */
+    /** @return the views that the new version serves, whole or in part. The whole book is the first */
     private List<Integer> advanceViews(Map<String, List<Cover>> covers) throws IOException {
         List<Integer> served = new ArrayList<>(List.of(0));
-        Step step = whole;
         for (int view = 1; view < groups.views().size(); view++) {
-            String name = groups.views().get(view).name();
-            Publication from = versionOf(name).orElse(site.last());
-            step = from.equals(site.last()) ? whole : from.equals(step.from) ? step : stepFrom(from, name);
-            List<String> untouched = versionOf(name).isPresent() ? untouchedIn(view, step) : List.of();
-            Optional<String> lack = unmetIn(view, step, untouched);
-            lack = lack.isPresent() ? lack : shortCoverOf(view, served);
-            if (lack.isPresent()) {
-                covers.put(name, forEach(Cover.lacking(lack.get())));
-            } else {
+            if (new Advance(view, covers, List.copyOf(served)).isServed()) {
                 served.add(view);
-                boolean isAsWhole = step == whole
-                        && (whole.turnover.kind() == Kind.REWRITE
-                                || versionOf(name).isEmpty());
-                boolean keepsList = step.turnover.kind() == Kind.APPEND || step.turnover.kind() == Kind.NONE;
-                covers.put(
-                        name,
-                        (isAsWhole ? covers.get(Changes.WHOLE) : coversOf(name, step))
-                                .stream()
-                                        .map(cover -> keepsList ? cover : cover.withUntouched(untouched))
-                                        .toList());
             }
         }
         return served;
     }
 
-    private Optional<String> unmetIn(int view, Step step, List<String> untouched) {
+    /** Decides what one view serves from the new version, and records its covers. */
+    private final class Advance implements SegmentChoice.History {
+        private final int view;
+        private final BookGroups.View own;
+        private final Map<String, List<Cover>> covers;
+        private final List<Integer> beside;
+        /** Newest first, down to the one that served every segment, or else to the erasure that closed the view. */
+        private final List<Publication> earlier = new ArrayList<>();
+
+        private final Map<Publication, Set<String>> maturedAlone = new HashMap<>();
+
+        Advance(int view, Map<String, List<Cover>> covers, List<Integer> beside) {
+            this.view = view;
+            this.own = groups.views().get(view);
+            this.covers = covers;
+            this.beside = beside;
+            for (Publication version : site.versions().publications()) {
+                if (!version.waitingViews().contains(own.name())) {
+                    earlier.clear();
+                }
+                if (BookTable.of(datasets, version, site.directory()).isPresent()) {
+                    earlier.addFirst(version);
+                }
+            }
+        }
+
+        boolean isServed() throws IOException {
+            Step step = stepSince(earlier.getLast());
+            List<String> untouched = versionOf(own.name()).isPresent() ? untouchedIn(view, step) : List.of();
+            Optional<String> lack = unmetIn(view, recordIn(step.from), step, untouched);
+            Optional<SegmentChoice> choice = choiceAfter(step, untouched);
+            if (lack.isEmpty() && choice.isPresent() && !choice.get().passes(choice.get().all(), false)) {
+                lack = Optional.of("too few rows have changed since some of its segments were served");
+            }
+            lack = lack.isPresent() ? lack : shortCoverOf(view, beside);
+            if (lack.isEmpty()) {
+                recordWhole(step, untouched, choice);
+                return true;
+            }
+            covers.put(own.name(), forEach(Cover.lacking(lack.get())));
+            return choice.isPresent() && !groups.outcomes().isEmpty() && isServedInPart(choice.get(), lack.get());
+        }
+
+        /** A version that did not serve the whole view was last compared as the whole book. */
+        private String recordIn(Publication version) {
+            return versionOf(own.name()).filter(version::equals).isPresent() ? own.name() : Changes.WHOLE;
+        }
+
+        private Step stepSince(Publication from) throws IOException {
+            if (from.equals(site.last())) {
+                return whole;
+            } else if (older == null || !older.from.equals(from)) {
+                // A step is large, so the last one goes first.
+                older = null;
+                older = stepFrom(from, recordIn(from));
+            }
+            return older;
+        }
+
+        private Optional<SegmentChoice> choiceAfter(Step step, List<String> untouched) throws IOException {
+            BookTable.Field field = groups.book().fields().get(own.field());
+            if (!field.column().levels().isEmpty() || own.starts().isEmpty()) {
+                return Optional.empty();
+            }
+            List<SegmentChoice.Earlier> versions = new ArrayList<>();
+            for (Publication version : earlier) {
+                BookTable book = bookIn(version);
+                int place = book.placeOf(field);
+                versions.add(new SegmentChoice.Earlier(
+                        version,
+                        version.cutsOf(own.name()),
+                        place < 0 ? groups.book().statistics(own.field()) : book.statistics(place)));
+            }
+            BitSet quiet = new BitSet();
+            for (int part = 0; part < own.parts(); part++) {
+                boolean isEmpty = step.turnover.totals()[view][part][BookGroups.ANY] == 0;
+                quiet.set(
+                        part,
+                        isEmpty
+                                ? !step.turnover.touches(view, part)
+                                : untouched.contains(Changes.Span.of(part, own.starts()).text()));
+            }
+            return Optional.of(new SegmentChoice(own.starts(), versions, quiet::get, this));
+        }
+
+        @Override
+        public Needs.Counts since(Publication version) throws IOException {
+            Step step = stepSince(version);
+            maturedAlone.put(version, maturedAloneIn(recordIn(version), step));
+            return needs.countsIn(view, step.turnover, !erases);
+        }
+
+        @Override
+        public boolean suffice(Publication version, Needs.Counts counts, IntPredicate untouched, Needs.Scope scope) {
+            IntPredicate alone = flag -> maturedAlone.get(version).contains(groups.nameOf(flag));
+            return needs.unmetIn(view, counts, untouched, alone, scope).isEmpty();
+        }
+
+        private void recordWhole(Step step, List<String> untouched, Optional<SegmentChoice> choice) throws IOException {
+            boolean keepsList = step.turnover.kind() == Kind.APPEND || step.turnover.kind() == Kind.NONE;
+            covers.put(
+                    own.name(),
+                    coversSince(step.from).stream()
+                            .map(cover -> keepsList ? cover : cover.withUntouched(untouched))
+                            .toList());
+            if (choice.isPresent()) {
+                List<SegmentChoice.Comparison> newer = new ArrayList<>(choice.get().comparisonsFor(choice.get().all()));
+                newer.removeIf(comparison -> comparison.version().equals(step.from));
+                int number = record(newer, choice.get());
+                // Rows that were only added leave the earlier comparisons as binding as they were.
+                boolean carries = step.turnover.kind() != Kind.REWRITE && recordIn(step.from).equals(own.name());
+                for (String name :
+                        carries ? partsIn(step.from).getFirst().covers().comparisonsOf(own.name()) : List.<String>of()) {
+                    covers.put(Covers.comparisonOf(own.name(), number++), coversOf(name, step));
+                }
+            }
+        }
+
+        private boolean isServedInPart(SegmentChoice choice, String lack) throws IOException {
+            for (SegmentChoice.Borders borders : choice.choices(needs.leastPart())) {
+                ServedCuts cuts = choice.cutsOf(borders);
+                BitSet alone = choice.aloneAmong(cuts.summed());
+                boolean divides = !borders.summed().isEmpty();
+                if (divides) {
+                    pools.put(view, new ClassTable.Pools(choice.runsOf(cuts.summed()), alone));
+                }
+                if (!divides || shortCoverOf(view, beside).isEmpty()) {
+                    int summed = divides ? alone.cardinality() : 0;
+                    int counted = choice.aloneAmong(cuts.counted()).cardinality() - summed;
+                    String some = (summed == 0 ? "" : ". Segments that move on alone: " + summed)
+                            + (counted <= 0 ? "" : ". Segments that move on only for monitoring their rows: " + counted);
+                    covers.put(own.name(), forEach(Cover.lacking(lack + some).with(cuts)));
+                    record(choice.comparisonsFor(borders), choice);
+                    return divides;
+                }
+                pools.remove(view);
+            }
+            return false;
+        }
+
+        /** @return how many they are */
+        private int record(List<SegmentChoice.Comparison> comparisons, SegmentChoice choice) throws IOException {
+            int number = 0;
+            for (SegmentChoice.Comparison comparison : comparisons) {
+                List<String> untouched = Stream.of(comparison.cuts().summed(), comparison.cuts().counted())
+                        .flatMap(cuts -> choice.untouchedAmong(cuts).stream())
+                        .distinct()
+                        .toList();
+                covers.put(
+                        Covers.comparisonOf(own.name(), number++),
+                        coversSince(comparison.version()).stream()
+                                .map(cover -> cover.withUntouched(untouched).with(comparison.cuts()))
+                                .toList());
+            }
+            return number;
+        }
+
+        private List<Cover> coversSince(Publication from) throws IOException {
+            Step step = stepSince(from);
+            return step == whole && (whole.turnover.kind() == Kind.REWRITE || recordIn(from).equals(Changes.WHOLE))
+                    ? covers.get(Changes.WHOLE)
+                    : coversOf(recordIn(from), step);
+        }
+    }
+
+    /** @param record the name of the earlier version's cover */
+    private Optional<String> unmetIn(int view, String record, Step step, List<String> untouched) {
         BookGroups.View own = groups.views().get(view);
-        Set<String> alone = maturedAloneIn(own.name(), step);
+        Set<String> alone = maturedAloneIn(record, step);
         return needs.unmetIn(
                 view,
-                step.turnover,
-                keepsClasses && !erases,
+                needs.countsIn(view, step.turnover, keepsClasses && !erases),
                 part -> untouched.contains(Changes.Span.of(part, own.starts()).text()),
-                flag -> alone.contains(groups.nameOf(flag)));
+                flag -> alone.contains(groups.nameOf(flag)),
+                new Needs.Scope(false, view == 0));
     }
 
     /** A flag that has once changed by itself cannot be judged by the last rewrite again. */
@@ -217,7 +369,8 @@ final class BookChange {
                     copies.get(at),
                     earlier.get(at).lack(),
                     ofFlags ? matured : earlier.get(at).matured(),
-                    keepsCodes(step) ? earlier.get(at).untouched() : List.of()));
+                    keepsCodes(step) ? earlier.get(at).untouched() : List.of(),
+ earlier.get(at).cuts()));
         }
         return covers;
     }
@@ -232,7 +385,7 @@ final class BookChange {
             census = classes()
                     .count(IntStream.range(0, groups.views().size()).boxed().collect(Collectors.toSet()), isNew);
         }
-        OptionalLong cover = census.shortCoverOf(view, beside, needs.threshold());
+        OptionalLong cover = census.shortCoverOf(view, beside, pools, needs.threshold());
         return cover.stream()
                 .mapToObj(rows -> "%d of %d rows that set its totals apart from those already served"
                         .formatted(rows, needs.threshold()))
@@ -248,7 +401,7 @@ final class BookChange {
                 .filter(partition -> views.contains(partition.view()))
                 .toList();
         return site.side()
-                .write(datasets.getFirst(), classes().serving(served, version, isNew, erases))
+                .write(datasets.getFirst(), classes().serving(served, pools, version, isNew, erases))
                 .hex();
     }
 
@@ -314,7 +467,7 @@ final class BookChange {
 
     /** The version that answers a view now, if it has this book. */
     private Optional<Publication> versionOf(String view) {
-        return Versions.answering(site.versions().publications(), Set.of(view))
+        return Versions.answering(site.versions().publications(), view)
                 .filter(version -> isServedIn(version)
                         && BookTable.of(datasets, version, site.directory()).isPresent());
     }

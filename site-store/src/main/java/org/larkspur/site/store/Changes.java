@@ -17,6 +17,8 @@ import org.larkspur.algebra.id.DatasetName;
  * @param matured copies of rows in which it changed a flag
  * @param untouched the view's parts in which no row has ever changed. They need nothing to hide
  * @param later a later version in which only flags changed. What reads one of those is judged by it, and all else as before
+ * @param cuts those that a view serves though it is not served whole. Of a comparison, those between which it binds
+ * @param comparisons with the earlier versions that served some of the view's cuts, newest first
  */
 public record Changes(
         String name,
@@ -25,12 +27,14 @@ public record Changes(
         Optional<Snapshot> left,
         Optional<Matured> matured,
         List<Span> untouched,
-        Optional<OfFlags> later) {
+        Optional<OfFlags> later,
+ ServedCuts cuts,
+ List<Changes> comparisons) {
     /** The view of a job that tests no declared column. */
     public static final String WHOLE = Freshness.ALL;
 
     public static final Changes NONE =
-            new Changes("", true, RowHistory.FIRST, Optional.empty(), Optional.empty(), List.of(), Optional.empty());
+            new Changes("", true, RowHistory.FIRST, Optional.empty(), Optional.empty(), List.of(), Optional.empty(), ServedCuts.NONE, List.of());
 
     /** The same rows, which differ only in their flags. */
     public record Matured(Snapshot before, Snapshot after) {}

@@ -47,6 +47,23 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
      */
     record Partition(String name, int view, ToIntFunction<BookTable.Rows> groupOf) {}
 
+    /**
+     * How a view that is served only in part pools its segments.
+     *
+     * @param runs for each segment, the first of those that it is pooled with
+     * @param alone the segments that are pooled with none
+     */
+    record Pools(int[] runs, BitSet alone) {
+        private static int segmentOf(long group) {
+            return (int) (group - 1) / BookGroups.STATES;
+        }
+
+        /** Of a partition by an outcome. */
+        private long groupOf(long group) {
+            return group == 0 ? 0 : group + (long) BookGroups.STATES * (runs[segmentOf(group)] - segmentOf(group));
+        }
+    }
+
     /** A row's class, and then for each partition its stored group, its class then, and its group in the new version. */
     private record Known(long[] all) {
         static int group(int partition) {
@@ -105,8 +122,9 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
          * Empty if that view may be served. Otherwise the cover that it has.
          *
          * @param beside the views that the new version serves already, the whole book first
+         * @param pools of those views that it serves only in part
          */
-        OptionalLong shortCoverOf(int view, List<Integer> beside, long least) {
+        OptionalLong shortCoverOf(int view, List<Integer> beside, Map<Integer, Pools> pools, long least) {
             if (!views.contains(view)) {
                 return OptionalLong.of(0);
             }
@@ -114,24 +132,26 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
             List<Atom> atoms = new ArrayList<>();
             counts.forEach((known, rows) -> atoms.add(new Atom(known.all[0], known.all[then], rows)));
             List<BitSet> served = Stream.concat(beside.stream(), Stream.of(view))
-                    .flatMap(own -> groupsOf(own, Known::group).stream())
+                    .flatMap(own -> groupsOf(own, Known::group, null).stream())
                     .toList();
             List<List<BitSet>> others =
-                    beside.stream().map(own -> groupsOf(own, Known::newGroup)).toList();
-            return new CoverRule(atoms, served, least).shortCoverOf(groupsOf(view, Known::newGroup), others);
+                    beside.stream().map(own -> groupsOf(own, Known::newGroup, pools.get(own))).toList();
+            return new CoverRule(atoms, served, least).shortCoverOf(groupsOf(view, Known::newGroup, pools.get(view)), others);
         }
 
         private IntStream partitionsOf(int view) {
             return IntStream.range(0, partitions.size()).filter(at -> partitions.get(at).view == view);
         }
 
-        private List<BitSet> groupsOf(int view, IntUnaryOperator place) {
+        /** @param pools null if no segments are pooled */
+        private List<BitSet> groupsOf(int view, IntUnaryOperator place, Pools pools) {
             List<BitSet> all = new ArrayList<>();
             for (int column : partitionsOf(view).map(place).toArray()) {
                 Map<Long, BitSet> members = new TreeMap<>();
                 int atom = 0;
                 for (Known known : counts.keySet()) {
-                    members.computeIfAbsent(known.all[column], _ -> new BitSet())
+                    long group = pools == null ? known.all[column] : pools.groupOf(known.all[column]);
+ members.computeIfAbsent(group, _ -> new BitSet())
                             .set(atom++);
                 }
                 members.remove(0L);
@@ -185,7 +205,7 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
         List<Partition> kept = partitions.stream()
                 .filter(partition -> served.contains(partition) || columnOf(partition.name) >= 0)
                 .toList();
-        return rewritten(version, rows, kept, served, (known, row) -> {
+        return rewritten(version, rows, kept, served, Map.of(), (known, row) -> {
             if (stored.isEmpty() && row != null) {
                 known.all[0] = CoverRule.with(known.all[0], 0, batchOf.applyAsLong(row.position()));
             }
@@ -196,9 +216,11 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
     /**
      * The table once these partitions have been served from the new version.
      *
+     * @param pools of the views that are served only in part. Those keep their stored groups, and a row its class of then, until its
+     *     segment is served alone
      * @param erases whether the keys that the version lacks must go. A group that had one is then forgotten
      */
-    RowSource serving(List<Partition> served, DataVersion version, LongPredicate isNew, boolean erases)
+    RowSource serving(List<Partition> served, Map<Integer, Pools> pools, DataVersion version, LongPredicate isNew, boolean erases)
             throws IOException {
         int[] ofGroups = IntStream.range(0, partitions.size()).map(Known::group).toArray();
         Set<List<Long>> forgotten = new HashSet<>();
@@ -209,7 +231,7 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
                             .filter(_ -> row == null)
                             .forEach(at -> forgotten.add(List.of((long) at, known.all[at]))));
         }
-        return rewritten(version, groups.book(), partitions, served, (known, row) -> {
+        return rewritten(version, groups.book(), partitions, served, pools, (known, row) -> {
             known.renew(row, isNew);
             for (int at = 0; erases && at < ofGroups.length; at++) {
                 if (forgotten.contains(List.of((long) ofGroups[at], known.all[ofGroups[at]]))) {
@@ -230,6 +252,7 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
             BookTable rows,
             List<Partition> kept,
             List<Partition> served,
+            Map<Integer, Pools> pools,
             BiPredicate<Known, BookTable.Rows> keeps) {
         List<String> names = Stream.concat(
                         Stream.of(CLASS), kept.stream().flatMap(own -> Stream.of(own.name, own.name + THEN)))
@@ -239,18 +262,26 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
         long[] salts = served.stream()
                 .mapToLong(own -> HexFormat.fromHexDigitsToLong(Sha256.hex(version + own.name), 0, 16))
                 .toArray();
+        Pools[] pooled = served.stream().map(own -> pools.get(own.view)).toArray(Pools[]::new);
         return RowSource.of(Schema.numeric(names), sink -> {
+            BitSet advanced = new BitSet();
             double[] cells = new double[names.size()];
             walk(rows, (key, known, row) -> {
                 if (!keeps.test(known, row)) {
                     return;
                 }
                 for (int at = 0; at < servedAt.length; at++) {
-                    int group = row == null ? 0 : served.get(at).groupOf.applyAsInt(row);
-                    known.all[Known.group(servedAt[at])] = group;
+                    long group = row == null ? 0 : served.get(at).groupOf.applyAsInt(row);
+                    if (pooled[at] == null) {
+                        known.all[Known.group(servedAt[at])] = group;
+                        advanced.set(servedAt[at]);
+                    } else {
+                        advanced.set(servedAt[at], group > 0 && pooled[at].alone.get(Pools.segmentOf(group)));
+                        group = pooled[at].groupOf(group);
+                    }
                     known.all[0] = group == 0 ? known.all[0] : CoverRule.with(known.all[0], salts[at], group);
                 }
-                IntStream.of(servedAt).forEach(at -> known.all[Known.classThen(at)] = known.all[0]);
+                advanced.stream().forEach(at -> known.all[Known.classThen(at)] = known.all[0]);
                 cells[0] = (double) known.all[0];
                 for (int at = 0; at < keptAt.length; at++) {
                     cells[1 + 2 * at] = (double) known.all[Known.group(keptAt[at])];

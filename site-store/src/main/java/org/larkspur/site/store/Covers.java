@@ -9,13 +9,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * What a publication records of one dataset's views, at a site that needs approvals.
  *
  * @param classes names its {@link ClassTable}, or is empty
- * @param views by name. One that is left out has the cover of the whole book
+ * @param views by name, and the {@link #comparisonOf comparisons} of each. A view that is left out has the cover of the whole book
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record Covers(String classes, Map<String, Cover> views) {
@@ -36,6 +37,7 @@ public record Covers(String classes, Map<String, Cover> views) {
      * @param lack why the view is not answered from this version, for the owner. Empty if it is
      * @param matured the flags that have changed alone since the last rewrite, each with the table's rows at the last such change
      * @param untouched the view's parts in which no row has ever changed, each as the text of a {@link Changes.Span}
+     * @param cuts those that a view serves although it has a lack, or those at which a comparison parts the rows
      */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public record Cover(
@@ -43,7 +45,8 @@ public record Covers(String classes, Map<String, Cover> views) {
             Map<Copies, String> copies,
             String lack,
             Map<String, Long> matured,
-            List<String> untouched) {
+            List<String> untouched,
+            @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = NoCuts.class) ServedCuts cuts) {
         static final Cover PLAIN = new Cover("", Map.of(), "");
 
         public Cover {
@@ -52,15 +55,19 @@ public record Covers(String classes, Map<String, Cover> views) {
         }
 
         Cover(String history, Map<Copies, String> copies, String lack) {
-            this(history, copies, lack, Map.of(), List.of());
+            this(history, copies, lack, Map.of(), List.of(), ServedCuts.NONE);
         }
 
         Cover withHistory(String text) {
-            return new Cover(text, copies, lack, matured, untouched);
+            return new Cover(text, copies, lack, matured, untouched, cuts);
         }
 
         Cover withUntouched(List<String> parts) {
-            return new Cover(history, copies, lack, matured, parts);
+            return new Cover(history, copies, lack, matured, parts, cuts);
+        }
+
+        Cover with(ServedCuts served) {
+            return new Cover(history, copies, lack, matured, untouched, served);
         }
 
         static Cover lacking(String lack) {
@@ -85,6 +92,19 @@ public record Covers(String classes, Map<String, Cover> views) {
         }
     }
 
+    /** Likewise. */
+    static final class NoCuts {
+        @Override
+        public boolean equals(Object value) {
+            return ServedCuts.NONE.equals(value);
+        }
+
+        @Override
+        public int hashCode() {
+            return ServedCuts.NONE.hashCode();
+        }
+    }
+
     public Covers {
         views = Collections.unmodifiableMap(new TreeMap<>(views));
     }
@@ -106,9 +126,27 @@ public record Covers(String classes, Map<String, Cover> views) {
                             cover.path("untouched")
                                     .valueStream()
                                     .map(JsonNode::asText)
-                                    .toList()));
+                                    .toList(),
+                            new ServedCuts(numbersIn(cover.at("/cuts/summed")), numbersIn(cover.at("/cuts/counted")))));
         });
         return new Covers(json.path("classes").asText(), views);
+    }
+
+    private static List<Double> numbersIn(JsonNode list) {
+        return list.valueStream().map(JsonNode::asDouble).toList();
+    }
+
+    /** Names how a view's rows differ from an earlier version that served some of its cuts. The newest has the number 0. */
+    static String comparisonOf(String view, int number) {
+        return view + "\n" + number;
+    }
+
+    /** Their names. */
+    List<String> comparisonsOf(String view) {
+        return IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> comparisonOf(view, number))
+                .takeWhile(views::containsKey)
+                .toList();
     }
 
     /** The views that are not answered from this version. */

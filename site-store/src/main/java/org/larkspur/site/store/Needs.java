@@ -18,42 +18,76 @@ import org.larkspur.gate.Rules;
  */
 record Needs(BookGroups groups, int threshold, int leastPart, int bins, boolean keepsAnswers) {
     /**
-     * The group that lacks the largest share of its need, for the owner.
+     * One view's rows by part and kind, in a new version.
      *
-     * @param untouched the view's parts in which no row has ever changed
-     * @param alone the flags that have changed by themselves. If only flags have changed now, no other group needs anything
+     * @param changed since an earlier one
+     * @param arrived by part alone
      */
-    Optional<String> unmetIn(
-            int view, Turnover turnover, boolean countsDepartures, IntPredicate untouched, IntPredicate alone) {
+    record Counts(Turnover.Kind kind, long[][] totals, long[][] changed, long[] arrived) {
+        /** @param runs for each part, the one that takes its rows */
+        Counts pooled(int[] runs) {
+            int kinds = totals[0].length;
+            Counts pooled =
+                    new Counts(kind, new long[runs.length][kinds], new long[runs.length][kinds], new long[runs.length]);
+            for (int part = 0; part < runs.length; part++) {
+                pooled.arrived[runs[part]] += arrived[part];
+                for (int at = 0; at < kinds; at++) {
+                    pooled.totals[runs[part]][at] += totals[part][at];
+                    pooled.changed[runs[part]][at] += changed[part][at];
+                }
+            }
+            return pooled;
+        }
+    }
+
+    /**
+     * @param onlyRows no flag needs anything
+     * @param needsBins a part from which rows only leave needs enough of them for several bins
+     */
+    record Scope(boolean onlyRows, boolean needsBins) {}
+
+    Counts countsIn(int view, Turnover turnover, boolean countsDepartures) {
         long[][][] changed = groups.newCounts();
         Stream.of(turnover.arrived(), turnover.matured(), countsDepartures ? turnover.left() : List.<RowSample.Row>of())
                 .flatMap(List::stream)
                 .forEach(row -> RowSample.count(row, changed));
-        boolean ofFlags = turnover.kind() == Turnover.Kind.FLAGS;
-        boolean partsStay = IntStream.range(0, groups.flags().size())
-                .noneMatch(flag -> alone.test(flag)
-                        && groups.flags().get(flag).field()
-                                == groups.views().get(view).field());
-        for (RowSample.Row row : ofFlags ? turnover.matured() : List.<RowSample.Row>of()) {
+        for (RowSample.Row row : turnover.kind() == Turnover.Kind.FLAGS ? turnover.matured() : List.<RowSample.Row>of()) {
             // With nothing else changed, a row hides as much in the state that it has left.
             row.kinds().stream()
                     .map(BookGroups::flagOf)
                     .forEach(flag ->
                             changed[view][row.parts()[view]][BookGroups.kindOf(flag, row.flagsBefore()[flag])]++);
         }
-        boolean isAppend = turnover.kind() == Turnover.Kind.APPEND;
+        long[] arrived = new long[changed[view].length];
+        turnover.arrived().forEach(row -> arrived[row.parts()[view]]++);
+        return new Counts(turnover.kind(), turnover.totals()[view], changed[view], arrived);
+    }
+
+    /**
+     * The group that lacks the largest share of its need, for the owner.
+     *
+     * @param untouched the view's parts in which no row has ever changed
+     * @param alone the flags that have changed by themselves. If only flags have changed now, no other group needs anything
+     */
+    Optional<String> unmetIn(int view, Counts counts, IntPredicate untouched, IntPredicate alone, Scope scope) {
+        boolean ofFlags = counts.kind == Turnover.Kind.FLAGS;
+        boolean partsStay = IntStream.range(0, groups.flags().size())
+                .noneMatch(flag -> alone.test(flag)
+                        && groups.flags().get(flag).field()
+                                == groups.views().get(view).field());
+        boolean isAppend = counts.kind == Turnover.Kind.APPEND;
         Optional<String> worst = Optional.empty();
         double leastShare = 1;
-        for (int part = 0; part < changed[view].length; part++) {
-            long[] totals = turnover.totals()[view][part];
-            for (int kind = 0; kind < totals.length; kind++) {
-                long has = changed[view][part][kind];
+        for (int part = 0; part < counts.totals.length; part++) {
+            long[] totals = counts.totals[part];
+            for (int kind = 0; kind < (scope.onlyRows ? 1 : totals.length); kind++) {
+                long has = counts.changed[part][kind];
                 boolean stays = (isAppend ? has : totals[kind]) == 0
                         || untouched.test(part)
                         || (ofFlags && partsStay && (kind == BookGroups.ANY || !alone.test(BookGroups.flagOf(kind))));
                 long needs = stays
                         ? 0
-                        : kind == BookGroups.ANY ? ofRows(view, totals[kind], turnover) : of(view, kind, totals, has);
+                        : kind == BookGroups.ANY ? ofRows(counts, part, scope) : of(view, kind, totals, has);
                 if ((double) has < leastShare * (double) needs) {
                     leastShare = (double) has / (double) needs;
                     worst = Optional.of(String.format(
@@ -70,11 +104,10 @@ record Needs(BookGroups groups, int threshold, int leastPart, int bins, boolean 
     }
 
     /** Loans leave every day. If a few of them alone moved the book on, they would leave each column one bin. */
-    private long ofRows(int view, long rows, Turnover turnover) {
-        boolean onlyLeave =
-                turnover.kind() == Turnover.Kind.REWRITE && turnover.arrived().size() < leastPart;
-        return view == 0 && keepsAnswers && onlyLeave
-                ? Math.max(leastPart, Math.min((long) bins * threshold, rows / 4))
+    private long ofRows(Counts counts, int part, Scope scope) {
+        boolean onlyLeave = counts.kind == Turnover.Kind.REWRITE && counts.arrived[part] < leastPart;
+        return scope.needsBins && keepsAnswers && onlyLeave
+                ? Math.max(leastPart, Math.min((long) bins * threshold, counts.totals[part][BookGroups.ANY] / 4))
                 : leastPart;
     }
 

@@ -198,6 +198,21 @@ public record Publication(DataVersion version, List<Part> parts) {
         return parts.stream().flatMap(part -> part.covers.waiting().stream()).collect(Collectors.toSet());
     }
 
+    /** Those that it serves of a view that waits. */
+    ServedCuts cutsOf(String view) {
+        return parts.stream()
+                .filter(part -> part.covers.views().containsKey(view))
+                .map(part -> part.coverOf(view).cuts())
+                .findFirst()
+                .orElse(ServedCuts.NONE);
+    }
+
+    /** Whether it answers every cohort that the other does. */
+    boolean answersAllOf(Publication other) {
+        return waitingViews().stream()
+                .allMatch(view -> other.waitingViews().contains(view) && cutsOf(view).containAll(other.cutsOf(view)));
+    }
+
     /** Those that are not lost. */
     List<Part> sideParts(TableDirectory directory) {
         return parts.stream()

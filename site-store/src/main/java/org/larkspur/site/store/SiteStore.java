@@ -227,12 +227,12 @@ public final class SiteStore implements AutoCloseable {
     }
 
     /**
-     * The newest version that answers all these views, and has these datasets as the current one describes them. Otherwise the
+     * The newest version that meets all these demands, and has these datasets as the current one describes them. Otherwise the
      * current one, whose checks then refuse the job.
      *
      * @param views is asked only if any view waits
      */
-    public Pin pinAnswering(Function<Snapshot, Set<String>> views, Set<DatasetName> datasets) {
+    public Pin pinAnswering(Function<Snapshot, Set<Demand>> views, Set<DatasetName> datasets) {
         Pin current = pinCurrent();
         List<Publication> held = versions.publications();
         if (held.getLast().waitingViews().isEmpty()) {

@@ -81,6 +81,13 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
         Map<Copies, Snapshot> copies = new EnumMap<>(Copies.class);
         StringBuilder name =
                 new StringBuilder(history.text() + " " + own.lack().isEmpty() + own.matured() + own.untouched());
+        List<Changes> comparisons = new ArrayList<>();
+        for (String comparison : part.covers().comparisonsOf(view)) {
+            comparisons.add(changesOf(part, comparison, publication));
+        }
+        if (!comparisons.isEmpty() || !own.cuts().equals(ServedCuts.NONE)) {
+            name.append(" " + own.cuts() + comparisons);
+        }
         for (Copies kind : Copies.values()) {
             Optional<KeyDigest> keys = copiesOf(part, view, kind).map(SegmentedTable::keys);
             Map<DatasetName, Table> tables = new HashMap<>();
@@ -115,7 +122,7 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
                                 Optional.empty(),
                                 matured(copies.get(Copies.LATER_BEFORE), copies.get(Copies.LATER_AFTER)),
                                 untouched,
-                                Optional.empty())));
+                                Optional.empty(), ServedCuts.NONE, List.of())));
         return new Changes(
                 Sha256.hex(name.toString()),
                 own.lack().isEmpty(),
@@ -123,7 +130,7 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
                 Optional.ofNullable(copies.get(Copies.LEFT)),
                 matured(copies.get(Copies.BEFORE), copies.get(Copies.AFTER)),
                 untouched,
-                later);
+later, own.cuts(), comparisons);
     }
 
     private static Optional<Changes.Matured> matured(Snapshot before, Snapshot after) {

@@ -2,12 +2,12 @@ package org.larkspur.site.store;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.codec.NumberedVersion;
@@ -91,19 +91,48 @@ final class Versions {
                 .toList();
     }
 
-    /** The newest in which none of these views waits. */
-    static Optional<Publication> answering(List<Publication> held, Set<String> views) {
+    /** The newest that serves every segment of a view. */
+    static Optional<Publication> answering(List<Publication> held, String view) {
+        return answering(held, Set.of(Demand.allOf(view)));
+    }
+
+    static Optional<Publication> answering(List<Publication> held, Set<Demand> demands) {
         return held.reversed().stream()
-                .filter(version -> Collections.disjoint(version.waitingViews(), views))
+                .filter(version -> demands.stream().allMatch(demand -> demand.isMetBy(version)))
                 .findFirst();
     }
 
-    /** The current one, and each older one that answers some views which no newer one answers together. */
+    /**
+     * The current one, and each older one that answers some cohorts which no newer one answers together. While an erasure has a view
+     * closed, the oldest stays too, since the view's changed rows are counted from it.
+     */
     synchronized List<DataVersion> inService() {
+        List<Publication> live = live();
+        boolean isClosed = live.stream()
+                .flatMap(version -> version.waitingViews().stream())
+                .anyMatch(view -> answering(live, view).isEmpty());
+        return Stream.concat(
+                        neededAmong(live, Publication::answersAllOf).stream(),
+                        live.stream().limit(isClosed ? 1 : 0).map(Publication::version))
+                .distinct()
+                .toList();
+    }
+
+    /** Those of them that a job which joins could pin. It needs every segment of its views. */
+    synchronized List<DataVersion> inServiceOfJoins() {
+        return neededAmong(live(), (newer, older) -> older.waitingViews().containsAll(newer.waitingViews()));
+    }
+
+    private List<Publication> live() {
+        return publications().stream()
+                .filter(version -> !served.get(version.version()).retired)
+                .toList();
+    }
+
+    private static List<DataVersion> neededAmong(List<Publication> live, BiPredicate<Publication, Publication> replaces) {
         List<Publication> needed = new ArrayList<>();
-        for (Publication version : publications().reversed()) {
-            if (!served.get(version.version()).retired
-                    && needed.stream().noneMatch(newer -> version.waitingViews().containsAll(newer.waitingViews()))) {
+        for (Publication version : live.reversed()) {
+            if (needed.stream().noneMatch(newer -> replaces.test(newer, version))) {
                 needed.add(version);
             }
         }

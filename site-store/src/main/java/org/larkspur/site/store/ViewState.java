@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Freshness;
@@ -48,7 +47,7 @@ record ViewState(DatasetName dataset, String column, Optional<Publication> versi
                         states.add(new ViewState(
                                 part.dataset(),
                                 column.name(),
-                                Versions.answering(held, Set.of(view))
+                                Versions.answering(held, view)
                                         .filter(version -> version.part(part.dataset())
                                                 .filter(own -> !own.isClosed())
                                                 .isPresent()),

@@ -184,7 +184,7 @@ final class Attempts {
         } else if (resumed.isPresent()) {
             pin = pinFor(resumed.get(), () -> served.has(resumed.get(), analyst, script, job));
         } else {
-            try (Pin whole = store.pinAnswering(current -> script.viewsIn(current, policy.approvals()), datasets)) {
+            try (Pin whole = store.pinAnswering(current -> script.demandsIn(current, policy.approvals(), !current.tables().keySet().containsAll(datasets)), datasets)) {
                 pin = store.pin(whole.snapshot().versionAmong(included, pinned));
             }
         }

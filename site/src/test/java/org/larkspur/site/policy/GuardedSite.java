@@ -29,6 +29,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.store.Declarations;
+import org.larkspur.site.store.Demand;
 import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.PublishRequest;
@@ -134,7 +135,7 @@ final class GuardedSite implements AutoCloseable {
 
     /** The one that a job with a cohort on these columns would pin. */
     Snapshot versionFor(String... declared) {
-        Set<String> views = Stream.of(declared).map(name -> LOANS + "." + name).collect(Collectors.toSet());
+        Set<Demand> views = Stream.of(declared).map(name -> LOANS + "." + name).map(Demand::allOf).collect(Collectors.toSet());
         try (Pin pin = store.pinAnswering(_ -> views, Set.of(LOANS))) {
             return pin.snapshot();
         }

@@ -104,7 +104,7 @@ final class RollingSite implements AutoCloseable, Declarations {
 
     /** The one that a job with a cohort on these columns would pin. */
     Snapshot versionFor(String... declared) {
-        Set<String> views = Stream.of(declared).map(name -> "loans." + name).collect(Collectors.toSet());
+        Set<Demand> views = Stream.of(declared).map(name -> "loans." + name).map(Demand::allOf).collect(Collectors.toSet());
         try (Pin pin = store.pinAnswering(_ -> views, Set.of(Disks.LOANS))) {
             return pin.snapshot();
         }

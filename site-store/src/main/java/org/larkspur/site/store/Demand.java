@@ -1,0 +1,22 @@
+package org.larkspur.site.store;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a job needs of one view.
+ *
+ * @param cuts those that its cohorts test, or empty if it needs every segment
+ * @param onlyCounts see {@link ServedCuts#counted}
+ */
+public record Demand(String view, Optional<List<Double>> cuts, boolean onlyCounts) {
+    public static Demand allOf(String view) {
+        return new Demand(view, Optional.empty(), false);
+    }
+
+    boolean isMetBy(Publication version) {
+        return !version.waitingViews().contains(view)
+                || cuts.filter(tested -> version.cutsOf(view).serve(tested, onlyCounts))
+                        .isPresent();
+    }
+}
