@@ -5,6 +5,7 @@ import math
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -215,12 +216,16 @@ class LinearModel(Estimator):
         """The stability of the predictions between two cohorts, as `Client.psi` gives a column's."""
         self._require_fit()
         snapshot = self._snapshot()
-        actual = stability.filter_of(actual, snapshot, actual_dataset or X)
+        is_newest, actual = isinstance(actual, stability.Period), stability.filter_of(actual, snapshot, actual_dataset or X)
         call, actual_rows, args = stability.cohorts(snapshot, X, expected, actual, actual_dataset, bins)
         if actual_rows is not None:
             for name, encoders in (("actual_columns", self._encoders), ("actual_offset", self._offsets)):
                 args[name] = ", ".join(actual_rows.counterpart(e.variable.term, call.selection) for e in encoders) or None
-        return replace(stability.compare(self._run_on_scores(call, "psi", args), stability.PREDICTION, bins), actual=actual)
+        run = partial(self._run_on_scores, call, "psi")
+        if is_newest and actual_rows is None:
+            apart = stability.are_apart(snapshot, X, expected, actual)
+            return replace(stability.of_newest(run, args, stability.PREDICTION, bins, apart), actual=actual)
+        return replace(stability.compare(run(args), stability.PREDICTION, bins), actual=actual)
 
     @restarting
     def evaluate(

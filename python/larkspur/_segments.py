@@ -4,6 +4,7 @@ import bisect
 import json
 import math
 from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import pairwise
 from typing import NamedTuple, TypeVar
 
@@ -12,7 +13,8 @@ from ._coding import date_text
 from ._library import Call, side_by_side
 from ._selection import Variable
 from ._snapshot import Snapshot
-from .summaries import rows_of
+from .job import Result
+from .summaries import counting, rows_in
 
 T = TypeVar("T")
 
@@ -21,9 +23,10 @@ class Segment(NamedTuple):
     label: str
     where: str | None
     rows: int = 0
+    counted: Result | None = None
 
 
-def segments_of(snapshot: Snapshot, dataset: str, by: str, where: str | None = None) -> list[Segment]:
+def segments_of(snapshot: Snapshot, dataset: str, by: str, where: str | None = None, newest: bool = False) -> list[Segment]:
     """Those that have rows within `where`, in order. A number's or a date's are labelled by where they begin."""
     variable = snapshot.select(dataset, where).variable(by)
     name = variable.expression
@@ -36,14 +39,14 @@ def segments_of(snapshot: Snapshot, dataset: str, by: str, where: str | None = N
     elif variable.kind == "boolean":
         tests = {"False": f"not {name}", "True": name}
     else:
-        cuts = _cuts_up_to_the_last_row(snapshot, dataset, variable, within)
+        cuts = _cuts_up_to_the_last_row(snapshot, dataset, variable, within, newest)
         tests = {f"before {cuts[0]}".replace('"', ""): f"{name} < {cuts[0]}"}
         tests |= {low.strip('"'): f"{name} >= {low} and {name} < {high}" for low, high in pairwise(cuts)}
         tests[cuts[-1].strip('"')] = f"{name} >= {cuts[-1]}"
     tests["(missing)"] = f"isna({name})"
     calls = [Call(snapshot, dataset, within(test)) for test in tests.values()]
-    held = zip(tests, calls, in_each(calls, rows_of), strict=True)
-    if segments := [Segment(label, call.selection.where, rows) for label, call, rows in held if rows]:
+    held = zip(tests, calls, in_each(calls, partial(counting, newest=newest)), strict=True)
+    if segments := [Segment(label, call.selection.where, rows_in(count), count) for label, call, count in held if rows_in(count)]:
         return segments
     raise ValueError(f"no row of '{dataset}' has {where}")
 
@@ -59,14 +62,14 @@ def newest_period(snapshot: Snapshot, dataset: str) -> str:
             "Give the cohort as a filter"
         )
     variable = selection.variable(dates[0])
-    return f"{variable.expression} >= {_cuts_up_to_the_last_row(snapshot, dataset, variable, str)[-1]}"
+    return f"{variable.expression} >= {_cuts_up_to_the_last_row(snapshot, dataset, variable, str, True)[-1]}"
 
 
-def _cuts_up_to_the_last_row(snapshot: Snapshot, dataset: str, variable: Variable, within: Callable[[str], str]) -> list[str]:
+def _cuts_up_to_the_last_row(snapshot: Snapshot, dataset: str, variable: Variable, within: Callable[[str], str], newest: bool) -> list[str]:
     """A series of dates runs years ahead of the rows."""
 
     def is_beyond(cut: str) -> bool:
-        return rows_of(Call(snapshot, dataset, within(f"{variable.expression} >= {cut}"))) == 0
+        return rows_in(counting(Call(snapshot, dataset, within(f"{variable.expression} >= {cut}")), newest)) == 0
 
     cuts = _cuts_of(snapshot, dataset, variable)
     return cuts[: max(1, bisect.bisect_left(cuts, True, key=is_beyond))]

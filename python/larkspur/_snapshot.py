@@ -90,6 +90,10 @@ class Snapshot:
         holdings = [held for dataset in self.catalog.values() for held in dataset.federation_map]
         self._earlier = {(held.site, version) for held in holdings for version in held.earlier_versions}
 
+    @property
+    def has_earlier_versions(self) -> bool:
+        return bool(self._earlier)
+
     def select(self, dataset: str, where: str | None) -> Selection:
         return Selection(self.catalog, dataset, where, self._require_unknown, bool(self.client._choices))
 

@@ -31,7 +31,8 @@ def monitor(model: "LinearModel", X: str, y: str, *, baseline: str | None, by: s
 
     "psi" is the stability of the predictions against the cohort `baseline`, and "psi NAME" that of each column. Their bins are
     frozen at the baseline's equal shares, and `attrs["tables"]` has them by segment and figure. A figure that some site
-    refuses is NaN, and "reason" says why. `larkspur.plot_monitoring` draws the table.
+    refuses is NaN, and "reason" says why. A site may answer each from another version, and `attrs["dates"]` has their dates,
+    likewise by segment and figure. `larkspur.plot_monitoring` draws the table.
     """
     model._require_classes("monitor")
     model._require_fit()
@@ -52,30 +53,45 @@ def _monitored(
     snapshot = model._snapshot()
     if rows_of(Call(snapshot, X, baseline)) == 0:
         raise ValueError(f"no row of '{X}' is in the baseline, {baseline}")
-    segments = segments_of(snapshot, X, by, where)
+    segments = segments_of(snapshot, X, by, where, newest=True)
     drift = _Drift(model, snapshot, X, baseline, bins)
+    lines: dict[Segment, Figures] = {segment: {"dates rows": segment.counted and segment.counted.as_of} for segment in segments}
+
+    def add(tasks: Mapping[Call, tuple[Segment, str, Callable[[Call], Figures]]]) -> None:
+        def done(call: Call) -> Figures:
+            _, name, work = tasks[call]
+            # Each frozen edge that a segment cannot count would have a warning. The tables have the edges.
+            _arguments.HELD.set([] if name in drift.variables else _arguments.HELD.get())
+            try:
+                figures = work(call)
+                return {f"dates {name}": call.question.result and call.question.result.as_of} | figures
+            except REFUSALS as refusal:
+                # Leaving lenders out does not mend the others.
+                if name.startswith(needed) and isinstance(refusal, errors.TooFewRows):
+                    raise
+                return {f"reason {name}": f"{name}: {refusal.message}"}
+
+        for (segment, _, _), figures in zip(tasks.values(), in_each(list(tasks), done), strict=True):
+            lines[segment] |= figures
+
+    def survey(call: Call) -> tuple[bool, bool]:
+        """Whether the segment is apart from the baseline, and whether any site sums its rows."""
+        apart = stability.are_apart(snapshot, X, baseline, call.selection.where)
+        return apart, not snapshot.has_earlier_versions or rows_of(call) > 0
+
     tasks: dict[Call, tuple[Segment, str, Callable[[Call], Figures]]] = {}
-    for segment in segments:
-        for name, work in (("default_rate", _rates), ("auc", _ranking)):
-            tasks[Call(snapshot, X, segment.where)] = segment, name, partial(work, model, y)
-        for name in drift.variables:
-            tasks[Call(snapshot, X)] = segment, name, partial(drift.figures, name, segment)
-
-    def done(call: Call) -> Figures:
-        _, name, work = tasks[call]
-        # Each frozen edge that a segment cannot count would have a warning. The tables have the edges.
-        _arguments.HELD.set([] if name in drift.variables else _arguments.HELD.get())
-        try:
-            return work(call)
-        except REFUSALS as refusal:
-            # Leaving lenders out does not mend the others.
-            if name.startswith(needed) and isinstance(refusal, errors.TooFewRows):
-                raise
-            return {f"reason {name}": f"{name}: {refusal.message}"}
-
-    lines: dict[Segment, Figures] = {segment: {} for segment in segments}
-    for (segment, _, _), figures in zip(tasks.values(), in_each(list(tasks), done), strict=True):
-        lines[segment] |= figures
+    for segment, (apart, is_summed) in zip(segments, in_each([Call(snapshot, X, own.where) for own in segments], survey), strict=True):
+        tasks |= {Call(snapshot, X): (segment, name, partial(drift.figures, name, segment, apart)) for name in drift.variables}
+        if is_summed:
+            tasks[Call(snapshot, X, segment.where)] = segment, "default_rate", partial(_rates, model, y)
+        else:
+            lines[segment]["reason default_rate"] = "default_rate, auc: the sites only count this segment until it has enough defaults"
+    add(tasks)
+    ranked = [segment for segment, name, _ in tasks.values() if name == "default_rate"]
+    for segment in ranked:
+        if lines[segment].get("default_rate") in (0, 1):
+            lines[segment]["reason auc"] = "auc: the segment has only one class"
+    add({Call(snapshot, X, own.where): (own, "auc", partial(_ranking, model, y)) for own in ranked if "reason auc" not in lines[own]})
     return _frame(lines, list(drift.variables))
 
 
@@ -106,10 +122,12 @@ class _Drift:
         frozen = in_each(list(calls), lambda call: self._frozen(call, calls[call], bins))
         self._bins = dict(zip(self.variables, frozen, strict=True))
 
-    def figures(self, name: str, segment: Segment, call: Call) -> Figures:
+    def figures(self, name: str, segment: Segment, apart: bool, call: Call) -> Figures:
         bins, variable = self._bins[name], self.variables[name] or stability.PREDICTION
-        found = stability.compare(self._counted(call, name, segment.where, bins), variable, bins)
-        return {name: found.psi, f"table {name}": found.table}
+        args = self._arguments(call, segment.where, bins)
+        found = stability.of_newest(partial(self._run, call, name), args, variable, bins, apart)
+        dates = {f"dates {name}": found.as_of_each["actual"], f"dates baseline of {name}": found.as_of_each["expected"]}
+        return {name: found.psi, f"table {name}": found.table} | dates
 
     def _frozen(self, call: Call, name: str, bins: Bins) -> Bins:
         """Levels need no edges. If the baseline is refused, so is each segment, with the reason."""
@@ -117,14 +135,16 @@ class _Drift:
         wanted = bins if variable is None or not edges_of(bins) else 10
         if not edges_of(wanted) and not (variable and variable.levels):
             with suppress(*REFUSALS):
-                cells = listed_cells(unpacked(self._counted(call, name, self._baseline, wanted)["bins"]))
+                cells = listed_cells(unpacked(self._run(call, name, self._arguments(call, self._baseline, wanted))["bins"]))
                 return inner_edges(cell.bin for cell in cells) or wanted
         return wanted
 
-    def _counted(self, call: Call, name: str, actual: str | None, bins: Bins) -> Result:
+    def _arguments(self, call: Call, actual: str | None, bins: Bins) -> dict[str, Any]:
         sides = {"expected": self._snapshot.select(self._dataset, self._baseline), "actual": self._snapshot.select(self._dataset, actual)}
-        args = {side: rows.cohort() for side, rows in sides.items()} | bin_arguments(bins)
         call.selection.datasets_read.update(*(rows.datasets_read for rows in sides.values()))
+        return {side: rows.cohort() for side, rows in sides.items()} | bin_arguments(bins)
+
+    def _run(self, call: Call, name: str, args: Mapping[str, Any]) -> Result:
         if variable := self.variables[name]:
             return call.run("psi", {"columns": call.columns([variable]), **args})
         return self._model._run_on_scores(call, "psi", args)
@@ -142,6 +162,14 @@ def _frame(lines: Mapping[Segment, Figures], drifts: Sequence[str]) -> Any:
     if hasattr(frame, "attrs"):
         frame.attrs["tables"] = _Tables(
             {(segment.label, name): line[f"table {name}"] for segment, line in lines.items() for name in drifts if name in line}
+        )
+        frame.attrs["dates"] = _Tables(
+            {
+                (segment.label, name.removeprefix("dates ")): dates
+                for segment, line in lines.items()
+                for name, dates in line.items()
+                if name.startswith("dates ")
+            }
         )
     return frame
 

@@ -1,14 +1,16 @@
 """The population stability index. `psi` is a method of `Client`."""
 
 import math
-from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from datetime import date
 from enum import Enum
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import errors
+from . import _dml, errors
 from ._bins import Bin, Bins, Cell, bin_arguments, edges_of, inner_edges, listed, listed_cells, warn_if_moved
 from ._expressions import Term
 from ._labels import Matrix
@@ -17,7 +19,7 @@ from ._segments import newest_period
 from ._selection import Selection, Variable
 from ._snapshot import Snapshot, restarting
 from .job import Result
-from .summaries import bin_table
+from .summaries import bin_table, counting
 
 if TYPE_CHECKING:
     from .client import Client
@@ -50,6 +52,8 @@ class Stability:
     resolution: float
     actual: str | None = None
     """The second cohort's filter."""
+    as_of_each: Mapping[str, Mapping[str, date | None]] = field(default_factory=dict)
+    """Under "expected" and "actual", the date of each site's rows. They can differ only for `NEWEST`."""
 
     def __repr__(self) -> str:
         return f"{self.table!r}\npopulation stability index {self.psi:.4f}"
@@ -68,12 +72,34 @@ def psi(
 ) -> Stability:
     """Compares a column between two cohorts, each given as a filter. The second may be of another dataset."""
     snapshot = Snapshot(client)
-    actual = filter_of(actual, snapshot, actual_dataset or dataset)
+    is_newest, actual = isinstance(actual, Period), filter_of(actual, snapshot, actual_dataset or dataset)
     call, actual_rows, args = cohorts(snapshot, dataset, expected, actual, actual_dataset, bins)
     variable = call.selection.variable(column)
     if actual_rows is not None:
         args["actual_columns"] = actual_rows.counterpart(variable.term, call.selection)
-    return replace(compare(call.run("psi", {"columns": call.columns([variable]), **args}), variable, bins), actual=actual)
+    run = partial(call.run, "psi")
+    args["columns"] = call.columns([variable])
+    if is_newest and actual_rows is None:
+        return replace(of_newest(run, args, variable, bins, are_apart(snapshot, dataset, expected, actual)), actual=actual)
+    return replace(compare(run(args), variable, bins), actual=actual)
+
+
+def are_apart(snapshot: Snapshot, dataset: str, expected: str | None, actual: str | None) -> bool:
+    """Whether some site has newer rows of the second cohort than any version that also tells the first apart."""
+    if not (snapshot.has_earlier_versions and expected and actual):
+        return False
+    alone, both = (counting(Call(snapshot, dataset, where), newest=True) for where in (actual, f"({expected}) or ({actual})"))
+    return alone.versions != both.versions
+
+
+def of_newest(run: Callable[[Mapping[str, Any]], Result], args: Mapping[str, Any], variable: Variable, bins: Bins, apart: bool) -> Stability:
+    """A job reads one version at each site. So cohorts that are `apart` take one each, and the second is given the first's bins."""
+    if not apart:
+        return compare(run({**args, "newest": True}), variable, bins)
+    shared = {name: value for name, value in args.items() if name != "expected"} | {"apart": True}
+    first = run(shared | {"actual": args["expected"]})
+    second = run(shared | {"newest": True, "expected_cells": _dml.numbers(first["cells"].ravel())})
+    return replace(compare(second, variable, bins), as_of_each={"expected": first.as_of, "actual": second.as_of})
 
 
 def filter_of(cohort: str | Period | None, snapshot: Snapshot, dataset: str) -> str | None:
@@ -119,7 +145,7 @@ def compare(result: Result, variable: Variable, bins: Bins) -> Stability:
         "actual": actual,
         "psi": terms,
     }
-    return Stability(bin_table(variable, parts, frame), index, float(expected.max()))
+    return Stability(bin_table(variable, parts, frame), index, float(expected.max()), None, dict.fromkeys(["expected", "actual"], result.as_of))
 
 
 def _at_edges(cells: Sequence[Cell], edges: Sequence[float]) -> list[Bin]:

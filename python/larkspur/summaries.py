@@ -27,8 +27,17 @@ def count(client: "Client", dataset: str, *, where: str | None = None) -> int:
 
 
 def rows_of(call: Call) -> int:
+    return rows_in(counting(call))
+
+
+def counting(call: Call, newest: bool = False) -> Result:
+    """With `newest`, a site may answer from a version whose segments it only counts."""
     any_column = call.selection.variables(call.selection.dataset.columns[0])
-    return round(float(call.run("count", {"columns": call.columns(any_column)})["rows"].item()))
+    return call.run("count", {"columns": call.columns(any_column), "newest": newest or None})
+
+
+def rows_in(count: Result) -> int:
+    return round(float(count["rows"].item()))
 
 
 @restarting

@@ -67,9 +67,14 @@ def test_a_model_still_gets_a_cutoff(model, january):
     assert found is not None, "refused after a month"
 
 
-@known_issue("K71: past quarters hold the view by date back", "the new month is not served")
 def test_the_new_month_can_be_monitored(model, january):
-    assert set(model.client.freshness("loans")["issued"][LARGE]) == {JANUARY}, "the new month is not served"
+    """The last segment has old loans too, and few of its defaults have changed. So its rows move on, and its default rate waits."""
+    last = 'issued >= "2024-10-01"'
+    found = model.monitor("loans", "bad", baseline='issued < "2024-07-01"', by="issued", where=last)
+    dates = found.attrs["dates"]
+    assert [dates["2024-10-01", "rows"][lender] for lender in LARGE] == [JANUARY, JANUARY], "the new month is not served"
+    assert found.rows.item() == len(BOOK.pooled(dates["2024-10-01", "rows"]).query(last))
+    assert found.default_rate.item() == pytest.approx(BOOK.pooled(dates["2024-10-01", "default_rate"]).query(last).bad.mean(), rel=1e-9)
 
 
 def test_an_owner_scores_the_version_that_is_served_while_another_waits(cluster, model, january, tmp_path):

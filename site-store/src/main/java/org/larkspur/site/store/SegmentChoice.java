@@ -80,7 +80,7 @@ final class SegmentChoice {
 
     /**
      * Choices that pass, each worse than the one before. The segments to which enough rows have come are first counted, and summed if
-     * they can be. Then each other one is added, from the last, if it leaves every part enough changed rows for bins.
+     * they can be. Then each other one is added, from the last. Any but a new one must leave every part enough changed rows for bins.
      */
     List<Borders> choices(int leastPart) throws IOException {
         BitSet ofMissing = all().summed.get(0, missing() + 1);
@@ -92,26 +92,31 @@ final class SegmentChoice {
         }
         int[] growing = segmentsWith(part -> latest.arrived()[part] >= leastPart);
         for (int part : growing) {
-            chosen = ifPassing(new Borders(none, with(chosen.counted, part)), false, chosen);
+            chosen = ifPassing(new Borders(none, with(chosen.counted, part)), !isNew(part), chosen);
         }
         List<Borders> choices = new ArrayList<>(List.of(chosen));
         chosen = new Borders(ofMissing, chosen.counted);
         if (passes(chosen, false)) {
             choices.addFirst(chosen);
-            choices.addFirst(summing(growing, false, chosen));
+            choices.addFirst(summing(growing, chosen));
             if (latest.kind() == Turnover.Kind.REWRITE) {
-                choices.addFirst(summing(segmentsWith(_ -> true), true, choices.getFirst()));
+                choices.addFirst(summing(segmentsWith(_ -> true), choices.getFirst()));
             }
         }
         return choices.stream().distinct().toList();
     }
 
-    private Borders summing(int[] segments, boolean needsBins, Borders from) throws IOException {
+    private Borders summing(int[] segments, Borders from) throws IOException {
         Borders chosen = from;
         for (int part : segments) {
-            chosen = ifPassing(new Borders(with(chosen.summed, part), with(chosen.counted, part)), needsBins, chosen);
+            chosen = ifPassing(new Borders(with(chosen.summed, part), with(chosen.counted, part)), !isNew(part), chosen);
         }
         return chosen;
+    }
+
+    /** It has no answers to lose. */
+    private boolean isNew(int part) {
+        return part > 0 && starts.get(part - 1) > earlier.getFirst().values.max();
     }
 
     private int[] segmentsWith(IntPredicate test) {

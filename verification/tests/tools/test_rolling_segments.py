@@ -1,0 +1,91 @@
+"""A book rolls at two lenders, as one dataset by months and as another by quarters. Each figure of `monitor` is pandas' for its dates.
+
+The tests share one cluster, and run in order.
+"""
+
+import json
+
+import larkspur
+import numpy as np
+import pandas as pd
+import pytest
+
+from ...harness.cluster import running_cluster
+from .credit import members
+from .rolling_book import MONTH_ENDS, POLICY, RollingBook
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+BOOK = RollingBook(250_000)
+LENDERS = ["lender-1", "lender-2"]
+SERIES = {"months": "monthly from 2025-01-01", "quarters": "quarterly from 2025-01-01"}
+BASELINE, NEW = 'issued < "2024-07-01"', 'issued >= "2025-01-01"'
+
+
+def export(folder, lender, day):
+    rows = BOOK.export(lender, day)[["issued", "rate", "home", "bad"]]
+    (folder / lender).mkdir(parents=True)
+    for first, name in enumerate(SERIES):
+        rows.set_axis(rows.index + first * 10**9).to_csv(folder / lender / f"{name}.csv", index_label="key")
+    return folder / lender
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("segments")
+    for lender in LENDERS:
+        export(folder / "data", lender, MONTH_ENDS[0])
+    segments = {name: {"issued": ["2024-07-01", "2024-10-01", series]} for name, series in SERIES.items()}
+    (folder / "policy.json").write_text(json.dumps(POLICY | {"segments": segments, "outcomes": dict.fromkeys(SERIES, ["bad"])}))
+    with running_cluster(folder / "run", folder / "data", rtt_ms=0, policy=folder / "policy.json", as_of=MONTH_ENDS[0]) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def models(cluster):
+    client = larkspur.connect(cluster.folder)
+    return {name: larkspur.LogisticRegression(encoding="woe", client=client).fit(name, "bad", ["rate", "home"]) for name in SERIES}
+
+
+def assert_counts(table, side, dates, where, values_of):
+    assert list(table[f"{side}_count"]) == list(np.sum(members(values_of(BOOK.pooled(dates).query(where)), table), axis=1))
+
+
+@pytest.mark.parametrize("day", MONTH_ENDS[1:5], ids=str)
+def test_each_new_month_is_monitored_at_once(cluster, models, tmp_path, day):
+    for lender in LENDERS:
+        print(cluster.command("publish", "--allow-dropped-rows", "--as-of", day, lender, export(tmp_path, lender, day)))
+    for name, period in ("months", "MS"), ("quarters", "QS"):
+        model = models[name]
+        found = model.monitor(name, "bad", baseline=BASELINE, by="issued", where=NEW)
+        print(found.to_string(), found.attrs["dates"])
+        dates, starts = found.attrs["dates"], pd.date_range("2025-01-01", day, freq=period)
+        assert list(found.index) == [str(start.date()) for start in starts]
+        assert dates[found.index[-1], "rows"] == dates[found.index[-1], "psi"] == dict.fromkeys(LENDERS, day)
+        for (label, line), start in zip(found.iterrows(), starts, strict=True):
+            where = f'issued >= "{label}" and issued < "{(start + starts.freq).date()}"'
+            assert line.rows == len(BOOK.pooled(dates[label, "rows"]).query(where))
+            assert line.default_rate == pytest.approx(BOOK.pooled(dates[label, "default_rate"]).query(where).bad.mean(), rel=1e-9)
+            for figure, values_of in {
+                "psi": lambda rows, model=model: pd.Series(model.predict_proba(rows)[:, 1]),
+                "psi rate": lambda rows: rows.rate,
+                "psi home": lambda rows: rows.home,
+            }.items():
+                table = found.attrs["tables"][label, figure]
+                assert_counts(table, "actual", dates[label, figure], where, values_of)
+                assert_counts(table, "expected", dates[label, f"baseline of {figure}"], BASELINE, values_of)
+
+
+@pytest.mark.parametrize("where", [BASELINE, 'issued < "2025-01-01"', 'issued >= "2024-10-01"', NEW])
+@pytest.mark.parametrize("name", SERIES)
+def test_every_cohort_still_has_a_default_rate(models, name, where):
+    found = models[name].client.means(name, ["bad"], where=where)
+    dates = {lender: pd.Timestamp(day).date() for lender, day in found.attrs["as_of"].items()}
+    assert found.bad.item() == pytest.approx(BOOK.pooled(dates).query(where).bad.mean(), rel=1e-9)
+
+
+def test_the_newest_period_is_compared_with_a_baseline_that_waits(models):
+    found = models["months"].client.psi("months", "rate", expected=BASELINE, actual=larkspur.NEWEST)
+    assert found.as_of_each["actual"] == dict.fromkeys(LENDERS, MONTH_ENDS[4])
+    for side, where in ("expected", BASELINE), ("actual", found.actual):
+        assert_counts(found.table, side, found.as_of_each[side], where, lambda rows: rows.rate)
