@@ -3,27 +3,29 @@
 import bisect
 import json
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from datetime import date
 from functools import partial
 from itertools import pairwise
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 from . import _able, errors
 from ._coding import date_text
 from ._library import Call, side_by_side
 from ._selection import Variable
 from ._snapshot import Snapshot
-from .job import Result
 from .summaries import counting, rows_in
 
 T = TypeVar("T")
 
 
-class Segment(NamedTuple):
+@dataclass(frozen=True, eq=False)
+class Segment:
     label: str
     where: str | None
     rows: int = 0
-    counted: Result | None = None
+    as_of: Mapping[str, date | None] = field(default_factory=dict)
 
 
 def segments_of(snapshot: Snapshot, dataset: str, by: str, where: str | None = None, newest: bool = False) -> list[Segment]:
@@ -46,7 +48,7 @@ def segments_of(snapshot: Snapshot, dataset: str, by: str, where: str | None = N
     tests["(missing)"] = f"isna({name})"
     calls = [Call(snapshot, dataset, within(test)) for test in tests.values()]
     held = zip(tests, calls, in_each(calls, partial(counting, newest=newest)), strict=True)
-    if segments := [Segment(label, call.selection.where, rows_in(count), count) for label, call, count in held if rows_in(count)]:
+    if segments := [Segment(label, call.selection.where, rows_in(count), count.as_of) for label, call, count in held if rows_in(count)]:
         return segments
     raise ValueError(f"no row of '{dataset}' has {where}")
 

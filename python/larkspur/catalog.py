@@ -24,12 +24,14 @@ class Holding:
     """The date of the rows that answer a job without a cohort, under "all", and a cohort on each column of segments."""
     earlier_versions: Sequence[str] = field(default=(), repr=False)
     """Those that still answer some cohorts."""
+    closed_views: Sequence[str] = field(default=(), repr=False)
+    """Those that an erasure has closed, named as in `as_of`."""
 
     @staticmethod
     def from_reply(held: dict[str, Any]) -> "Holding":
         place = held["site"], held["first_row"], held["rows"], held.get("version")
         earlier = tuple(held.get("earlier_versions", ()))
-        return Holding(*place, held["least_lenders"], held.get("segments", {}), dates_in(held), earlier)
+        return Holding(*place, held["least_lenders"], held.get("segments", {}), dates_in(held), earlier, tuple(held.get("closed_views", ())))
 
 
 @dataclass(frozen=True)

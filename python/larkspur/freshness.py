@@ -10,15 +10,17 @@ if TYPE_CHECKING:
     from .client import Client
 
 ALL = "all"
+CLOSED = "closed"
 
 
 def freshness(client: "Client", dataset: str) -> Any:
     """A frame with a row for each site that holds the dataset. Without pandas, a dict of its columns.
 
     Column "all" has the date of the version that answers a job without a cohort, and each other column that of the
-    version that answers a cohort on the column of that name. It is None where the owner has stated no date.
+    version that answers any cohort on the column of that name. Some may get a later one. It is None where the owner has stated
+    no date, and "closed" where an erasure has left no such version.
     """
     holdings = Snapshot(client).select(dataset, None).dataset.federation_map
-    views = dict.fromkeys([ALL, *(view for held in holdings for view in held.as_of)])
-    dates = {view: {held.site: held.as_of.get(view) for held in holdings} for view in views}
+    views = dict.fromkeys([ALL, *(view for held in holdings for view in (*held.as_of, *held.closed_views))])
+    dates = {view: {held.site: CLOSED if view in held.closed_views else held.as_of.get(view) for held in holdings} for view in views}
     return table(dates, sorted(dates[ALL])) if find_spec("pandas") else dates

@@ -55,7 +55,7 @@ def _monitored(
         raise ValueError(f"no row of '{X}' is in the baseline, {baseline}")
     segments = segments_of(snapshot, X, by, where, newest=True)
     drift = _Drift(model, snapshot, X, baseline, bins)
-    lines: dict[Segment, Figures] = {segment: {"dates rows": segment.counted and segment.counted.as_of} for segment in segments}
+    lines: dict[Segment, Figures] = {segment: {"dates rows": segment.as_of} for segment in segments}
 
     def add(tasks: Mapping[Call, tuple[Segment, str, Callable[[Call], Figures]]]) -> None:
         def done(call: Call) -> Figures:

@@ -61,6 +61,7 @@ def test_erase_takes_effect_at_once_and_the_book_opens_again_with_new_loans(tmp_
 
         erased = cluster.command("publish", "--erase", "south", write(tmp_path / "less", book[2000:4000].drop(index=2777)))
         assert "whole book: closed" in erased.stdout and not files_with_the_employer(site)
+        assert client.freshness("loans")["all"].to_dict() == {"north": None, "south": "closed"}
         with pytest.raises(larkspur.errors.PolicyDenied, match="south"):
             client.means("loans", "income")
         with pytest.raises(larkspur.errors.VersionUnavailable):

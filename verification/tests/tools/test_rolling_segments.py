@@ -11,6 +11,7 @@ import pandas as pd
 import pytest
 
 from ...harness.cluster import running_cluster
+from ..privacy.approvals import admitting_only, approve_all
 from .credit import members
 from .rolling_book import MONTH_ENDS, POLICY, RollingBook
 
@@ -54,7 +55,7 @@ def assert_counts(table, side, dates, where, values_of):
 @pytest.mark.parametrize("day", MONTH_ENDS[1:5], ids=str)
 def test_each_new_month_is_monitored_at_once(cluster, models, tmp_path, day):
     for lender in LENDERS:
-        print(cluster.command("publish", "--allow-dropped-rows", "--as-of", day, lender, export(tmp_path, lender, day)))
+        print(cluster.command("publish", "--allow-dropped-rows", "--as-of", day, lender, export(tmp_path, lender, day)).stdout)
     for name, period in ("months", "MS"), ("quarters", "QS"):
         model = models[name]
         found = model.monitor(name, "bad", baseline=BASELINE, by="issued", where=NEW)
@@ -89,3 +90,13 @@ def test_the_newest_period_is_compared_with_a_baseline_that_waits(models):
     assert found.as_of_each["actual"] == dict.fromkeys(LENDERS, MONTH_ENDS[4])
     for side, where in ("expected", BASELINE), ("actual", found.actual):
         assert_counts(found.table, side, found.as_of_each[side], where, lambda rows: rows.rate)
+
+
+def test_an_approved_script_uses_the_version_that_serves_its_filter(cluster, tmp_path):
+    first, last = (int(np.datetime64(day).astype(int)) for day in ("2024-07-01", "2024-10-01"))
+    script = f"""X = read("months")
+        write(sum(removeEmpty(target = X[, 2], margin = "rows", select = X[, 1] >= {first} & X[, 1] < {last})), "total")"""
+    with admitting_only(cluster, approve_all(cluster, [(script, {})], tmp_path)):
+        found = larkspur.connect(cluster.folder).run(script)
+    assert found.as_of == dict.fromkeys(LENDERS, MONTH_ENDS[0])
+    assert found["total"].item() == pytest.approx(BOOK.pooled(found.as_of).query('"2024-07-01" <= issued < "2024-10-01"').rate.sum(), rel=1e-9)

@@ -3,6 +3,8 @@ package org.larkspur.algebra.approval;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
@@ -49,6 +51,22 @@ public final class CanonicalText {
             case RowOp.Perturbed perturbed -> of(perturbed.op(), bound);
             case RowOp.Keep _, RowOp.Recall _ -> throw new IllegalArgumentException("another name for a value");
         };
+    }
+
+    /** The operator with these words, if it is one that a filter on stored columns is made of, and nothing of it is open or hashed. */
+    public static Optional<RowOp> operatorOf(String text) {
+        String[] words = text.split(" ", -1);
+        return Optional.ofNullable(switch (words[0]) {
+            case "read" -> new RowOp.Source(new DatasetName(words[1]), Integer.parseInt(words[3]));
+            case "constant" -> words.length == 2 ? new RowOp.Constant(Matrix.scalar(Double.parseDouble(words[1]))) : null;
+            case "columns" -> new RowOp.Select(Stream.of(words[1].split(",", -1))
+                    .map(range -> range.split(":", 2))
+                    .flatMapToInt(ends -> IntStream.range(Integer.parseInt(ends[0]) - 1, Integer.parseInt(ends[ends.length - 1])))
+                    .toArray());
+            case "map" -> new RowOp.Unary(UnaryOp.valueOf(words[1]));
+            case "zip" -> new RowOp.Binary(BinaryOp.valueOf(words[1]));
+            default -> null;
+        });
     }
 
     public static String of(Fragment fragment, boolean bound) {

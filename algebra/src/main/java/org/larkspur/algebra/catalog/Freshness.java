@@ -12,18 +12,20 @@ import org.larkspur.algebra.id.DataVersion;
  * @param byView under {@link #ALL}, the day of the version that this goes with. Under the name of a column of segments, the day of the
  *     version that answers a cohort on that column. An undated version has no entry
  * @param earlier the versions before this one that still answer some cohorts
+ * @param closed the views that an erasure has closed
  */
-public record Freshness(Map<String, LocalDate> byView, List<DataVersion> earlier) {
+public record Freshness(Map<String, LocalDate> byView, List<DataVersion> earlier, List<String> closed) {
     public static final String ALL = "all";
     public static final Freshness UNDATED = new Freshness(Map.of());
 
     public Freshness {
         byView = Map.copyOf(byView);
         earlier = List.copyOf(earlier);
+ closed = List.copyOf(closed);
     }
 
     public Freshness(Map<String, LocalDate> byView) {
-        this(byView, List.of());
+        this(byView, List.of(), List.of());
     }
 
     public Optional<LocalDate> asOf() {

@@ -277,7 +277,8 @@ public record Announcement(
                 .addAllEarlierVersions(holding.freshness().earlier().stream()
                         .map(DataVersion::name)
                         .toList())
-                .putAllAsOf(daysOf(holding.freshness()))
+                .addAllClosedViews(holding.freshness().closed())
+.putAllAsOf(daysOf(holding.freshness()))
                 .setRows(holding.rows())
                 .setMeanKey(holding.meanKey())
                 .setMeanKeyRest(holding.meanKeyRest())
@@ -290,7 +291,8 @@ public record Announcement(
         holding.getAsOfMap().forEach((view, day) -> dates.put(view, LocalDate.ofEpochDay(day)));
         return new Freshness(
                 dates,
-                holding.getEarlierVersionsList().stream().map(DataVersion::new).toList());
+                holding.getEarlierVersionsList().stream().map(DataVersion::new).toList(),
+ holding.getClosedViewsList());
     }
 
     private static Map<String, Integer> daysOf(Freshness freshness) {

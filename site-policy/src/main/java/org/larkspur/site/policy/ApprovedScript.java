@@ -37,6 +37,14 @@ final class ApprovedScript implements Screen {
         };
     }
 
+    @Override
+    public List<List<RowExpr>> conjunctions() {
+        return keptByApproval.keySet().stream()
+                .flatMap(approval -> approval.fixedFilters().stream())
+                .map(Divisions::conjunctsOf)
+                .toList();
+    }
+
     /** What the step itself recalls stays too, since it may be asked again. */
     @Override
     public synchronized void screened(Work work) {

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.approval.Approval;
 import org.larkspur.algebra.approval.CanonicalText;
+import org.larkspur.algebra.approval.FixedFilters;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
@@ -21,6 +22,7 @@ final class ApprovedShapes {
 
     private final Map<Opening, List<Approval.Step>> steps;
     private final Map<String, List<Approval.Aggregate>> aggregates;
+    private final List<List<RowExpr>> filters;
 
     /** From worst to best. */
     enum Fit {
@@ -33,11 +35,16 @@ final class ApprovedShapes {
     private record Opening(String operator, int firstInput) {}
 
     ApprovedShapes(Approval approval) {
+        filters = FixedFilters.of(approval);
         steps = approval.steps().stream()
                 .collect(Collectors.groupingBy(step -> new Opening(
                         step.operator(),
                         step.inputs().isEmpty() ? NO_INPUT : step.inputs().getFirst())));
         aggregates = approval.aggregates().stream().collect(Collectors.groupingBy(Approval.Aggregate::kind));
+    }
+
+    List<List<RowExpr>> fixedFilters() {
+        return filters;
     }
 
     /** @param kept for each of the attempt's kept values, the values of this approval that it could be. Those that the fragment keeps are added */

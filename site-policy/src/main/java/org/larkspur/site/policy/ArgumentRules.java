@@ -44,7 +44,7 @@ final class ArgumentRules {
     private final Namespace names;
     private final Segments segments;
     private final List<RowExpr> columns = new ArrayList<>();
-    private final Set<RowExpr> conditions = new HashSet<>();
+    private final List<List<RowExpr>> conjunctions = new ArrayList<>();
     private final Set<RowExpr> cohort = new HashSet<>();
     private final Set<Probe> probes = new LinkedHashSet<>();
     private final ColumnUses uses = new ColumnUses();
@@ -78,7 +78,7 @@ final class ArgumentRules {
         return new ProcedureShapes(
                 signature,
                 rules.columns,
-                rules.conditions,
+rules.conjunctions,
                 rules.cohort,
                 List.copyOf(rules.probes),
                 rules.uses.rarities(!signature.guardsPairs()),
@@ -86,7 +86,7 @@ final class ArgumentRules {
                 ofTheLibrary
                         && Boolean.TRUE.equals(args.get("newest"))
                         && !rules.segments.readOutcome(rules.columns)
-                        && !rules.segments.readOutcome(rules.conditions));
+                        && rules.conjunctions.stream().noneMatch(rules.segments::readOutcome));
     }
 
     private void judge(Parameter parameter, Object value) {
@@ -146,7 +146,7 @@ final class ArgumentRules {
             own.add(names.one(condition).recipe());
             Denial.unless(segments.cutBy(own.getLast()).isPresent(), Refusal.UNDECLARED_COHORT);
         });
-        conditions.addAll(own);
+        conjunctions.add(own);
         return own;
     }
 

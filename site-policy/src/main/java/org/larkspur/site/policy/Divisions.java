@@ -59,7 +59,11 @@ final class Divisions {
     }
 
     static List<RowExpr> conjunctsOf(Cohort cohort) {
-        List<RecipeColumn> filters = cohort.filters().stream()
+        return conjunctsOf(cohort.filters());
+    }
+
+    static List<RowExpr> conjunctsOf(List<RowExpr> conditions) {
+        List<RecipeColumn> filters = conditions.stream()
                 .map(filter -> RecipeColumn.of(filter, 0))
                 .toList();
         return RecipeColumn.beneath(filters, step -> !step.is(BinaryOp.AND)).stream()
@@ -91,15 +95,16 @@ final class Divisions {
                 filter,
                 _ -> segments.cutBy(filter)
                         .filter(own ->
-                                partsOfJob.stream().allMatch(all -> all.and(own).equals(all)) && isKeptApart(filter)));
+                                partsOfJob.stream().allMatch(all -> all.and(own).equals(all)) && isKeptApart(filter, own)));
     }
 
-    /** A view that waits has no segments for a call, except at the cuts that its arguments test. */
-    private boolean isKeptApart(RowExpr filter) {
-        Parts ofJob = segments.testedBy(screen.conditions().orElse(Set.of(filter)));
-        return segments.testedBy(List.of(filter)).starts().entrySet().stream()
-                .allMatch(column -> ServedParts.changesBy(column.getKey(), snapshot).isServed()
-                        || ofJob.starts().getOrDefault(column.getKey(), List.of()).containsAll(column.getValue()));
+    /** A view that waits has no segments for a call, except at the cuts that its arguments name. */
+    private boolean isKeptApart(RowExpr filter, Parts parts) {
+        if (parts.starts().keySet().stream().allMatch(column -> ServedParts.changesBy(column, snapshot).isServed())) {
+            return true;
+        }
+        Parts ofJob = segments.namedBy(screen.conditions().orElse(Set.of(filter)));
+        return ofJob.and(segments.namedBy(List.of(filter))).equals(ofJob);
     }
 
     private Division of(Fragment fragment, Parts parts, Collection<RowExpr> cohort) {

@@ -93,6 +93,8 @@ final class GroupLists {
         List<CertifiedGroups> certified = subjects.stream()
                 .flatMap(subject -> site.certificates().of(subject).stream())
                 .toList();
+        List<List<CertifiedGroups>> besides =
+                subjects.stream().map(subject -> certifiedBeside(subject, asked)).toList();
         if (!site.certificates().missing().isEmpty()) {
             return Optional.empty();
         }
@@ -104,6 +106,7 @@ final class GroupLists {
                         subjects.get(col), new ArrayList<>(certified.get(col).groups()), asked))
                 .toList();
         if (isGuarded && asked.use() != Fragment.Groups.Use.FACTS) {
+            IntStream.range(0, cols).forEach(col -> keepToUnionsOf(besides.get(col), lists.get(col)));
             lists.stream()
                     .filter(list -> list.meetsOthers() && !list.areLevels())
                     .gather(Gatherers.windowFixed(COLUMNS_AT_ONCE))
@@ -129,6 +132,27 @@ final class GroupLists {
         }
         return Optional.of(
                 new Ruling.Listed(asked, new GroupList(columns), rows.build().min()));
+    }
+
+    private List<CertifiedGroups> certifiedBeside(GroupedVariable subject, Fragment.Groups asked) {
+        return !isGuarded || asked.use() == Fragment.Groups.Use.FACTS
+                ? List.of()
+                : site.divisions().besides(asked, subject.division()).stream()
+                        .flatMap(other -> site.certificates().of(subject.in(other)).stream())
+                        .toList();
+    }
+
+    /** Joins each group with the next until it divides none of theirs. */
+    private static void keepToUnionsOf(List<CertifiedGroups> others, Draft list) {
+        RowExpr variable = list.subject.variable();
+        for (int at = 0; at + 1 < list.groups.size(); ) {
+            RowExpr test = list.groups.get(at).of(variable, list.areLevels());
+            if (others.stream().allMatch(other -> other.takenBy(test, variable).isPresent())) {
+                at++;
+            } else {
+                list.groups.set(at, list.groups.get(at).joinedWith(list.groups.remove(at + 1), list.areLevels()));
+            }
+        }
     }
 
     private double fillOf(GroupedVariable subject, CertifiedGroups certified) {

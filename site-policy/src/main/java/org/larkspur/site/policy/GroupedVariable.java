@@ -31,6 +31,10 @@ record GroupedVariable(
         return new GroupedVariable(division, rows, rules, isGuarded, CountedClasses.NONE, variable, codes, cuts, asked);
     }
 
+    GroupedVariable in(Division other) {
+        return new GroupedVariable(other, rows, rules, isGuarded, classes, variable, codes, cuts, asked);
+    }
+
     GroupedVariable asking(List<Double> edges) {
         return new GroupedVariable(division, rows, rules, isGuarded, classes, variable, codes, cuts, edges);
     }

@@ -76,13 +76,14 @@ public final class JobScript {
     }
 
     /**
-     * What it needs of the views that its arguments cut the rows by. Only a procedure's are known before its first step.
+     * What it needs of the views that its cohorts cut the rows by.
      *
      * @param joins whether it reads a dataset that the site does not hold
      */
     public Set<Demand> demandsIn(Snapshot snapshot, Approvals approvals, boolean joins) {
         Screen own = approvals.screen(subject, call, snapshot.holdings());
-        Parts tested = approvals.segmentsOf(snapshot.holdings()).testedBy(own.conditions().orElse(Set.of()));
+        Segments segments = approvals.segmentsOf(snapshot.holdings());
+        Parts tested = own.conjunctions().stream().map(segments::testedBy).reduce(Parts.ONE, Parts::and);
         return tested.starts().entrySet().stream()
                 .map(column -> new Demand(
                         ServedParts.viewBy(column.getKey(), snapshot),

@@ -35,6 +35,7 @@ final class ProcedureShapes implements Screen {
     private final List<Rarity> rarities;
     private final Optional<Splits> splits;
     private final Set<RowExpr> conditions;
+    private final List<List<RowExpr>> conjunctions;
     private final boolean onlyCounts;
 
     /** What the arguments hand to the script, with the steps of each derived column. */
@@ -49,7 +50,7 @@ final class ProcedureShapes implements Screen {
     ProcedureShapes(
             Signature signature,
             List<RowExpr> columns,
-            Set<RowExpr> conditions,
+            List<List<RowExpr>> conjunctions,
             Set<RowExpr> cohort,
             List<Probe> probes,
             List<Rarity> rarities,
@@ -57,7 +58,8 @@ final class ProcedureShapes implements Screen {
             boolean onlyCounts) {
         this.onlyCounts = onlyCounts;
         this.splits = splits;
-        this.conditions = conditions;
+        this.conjunctions = conjunctions;
+ this.conditions = conjunctions.stream().flatMap(List::stream).collect(Collectors.toSet());
         this.rarities = rarities;
         this.signature = signature;
         this.cohort = cohort.stream().map(ProcedureShapes::plainOf).collect(Collectors.toSet());
@@ -91,6 +93,11 @@ final class ProcedureShapes implements Screen {
     @Override
     public Set<RowExpr> cohort() {
         return cohort;
+    }
+
+    @Override
+    public List<List<RowExpr>> conjunctions() {
+        return conjunctions;
     }
 
     @Override

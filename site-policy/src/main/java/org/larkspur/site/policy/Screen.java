@@ -45,6 +45,11 @@ public interface Screen {
         return Set.of();
     }
 
+    /** The conditions of each cohort that is known before the first step. */
+    default List<List<RowExpr>> conjunctions() {
+        return List.of();
+    }
+
     /** Whether the call asks for the newest rows that may be counted, and reads no outcome. */
     default boolean onlyCounts() {
         return false;

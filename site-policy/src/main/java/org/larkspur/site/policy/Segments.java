@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -14,6 +16,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.reference.PlainEvaluator;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 
@@ -24,15 +27,15 @@ final class Segments {
     private final SitePolicy policy;
     private final SortedMap<DatasetName, Holding> holdings = new TreeMap<>();
     private final boolean ofCohort;
-    private final boolean cutsOnlyAsTested;
+    private final boolean cutsOnlyAsNamed;
 
     /** @param ofCohort if not, they make a label or a flag, which may test any text column but no fold */
     Segments(SitePolicy policy, List<Holding> holdings, boolean ofCohort) {
         this(policy, holdings, ofCohort, false);
     }
 
-    private Segments(SitePolicy policy, List<Holding> holdings, boolean ofCohort, boolean cutsOnlyAsTested) {
-        this.cutsOnlyAsTested = cutsOnlyAsTested;
+    private Segments(SitePolicy policy, List<Holding> holdings, boolean ofCohort, boolean cutsOnlyAsNamed) {
+        this.cutsOnlyAsNamed = cutsOnlyAsNamed;
         this.policy = policy;
         holdings.forEach(holding -> this.holdings.put(holding.dataset(), holding));
         this.ofCohort = ofCohort;
@@ -60,12 +63,37 @@ final class Segments {
         return Optional.of(all);
     }
 
-    /** The columns that some conditions cut, each with only those cuts at which they change their value. */
-    Parts testedBy(Collection<RowExpr> conditions) {
+    /** The columns that some conditions cut, each with only the cuts that they name. */
+    Parts namedBy(Collection<RowExpr> conditions) {
         Segments tests = new Segments(policy, List.copyOf(holdings.values()), ofCohort, true);
         return conditions.stream()
                 .flatMap(condition -> tests.cutBy(condition).stream())
                 .reduce(Parts.ONE, Parts::and);
+    }
+
+    /** Likewise for conditions that must all hold, without a cut on both sides of which a column's own conditions fail. */
+    Parts testedBy(Collection<RowExpr> conjuncts) {
+        Parts tested = namedBy(conjuncts);
+        for (StoredColumn column : tested.starts().keySet()) {
+            List<RowExpr> own = conjuncts.stream()
+                    .filter(condition -> {
+                        Parts named = namedBy(List.of(condition));
+                        return named.folds().isEmpty() && named.starts().keySet().equals(Set.of(column));
+                    })
+                    .toList();
+            tested = tested.cutOnlyAt(
+                    column,
+                    tested.starts().get(column).stream()
+                            .filter(cut -> holdAt(cut, own) || holdAt(Math.nextDown(cut), own))
+                            .toList());
+        }
+        return tested;
+    }
+
+    private static boolean holdAt(double value, List<RowExpr> conditions) {
+        Map<RowExpr, Matrix> values =
+                PlainEvaluator.values(conditions, ColumnReader::isRead, step -> Matrix.filled(1, step.cols(), value), 1);
+        return conditions.stream().allMatch(condition -> values.get(condition).get(0, 0) != 0);
     }
 
     /** The datasets that have the same borrowers as this one. */
@@ -169,7 +197,7 @@ final class Segments {
         if (cuts.isEmpty() && (ofCohort || !hasLevels(column))) {
             return Optional.empty();
         }
-        List<Double> starts = new ArrayList<>(cuts.filter(_ -> !cutsOnlyAsTested).orElse(List.of()));
+        List<Double> starts = new ArrayList<>(cuts.filter(_ -> !cutsOnlyAsNamed).orElse(List.of()));
         IntStream.rangeClosed(2, column.levels().size()).forEach(code -> starts.add((double) code));
         if (column.kind() == Column.Kind.BOOLEAN) {
             starts.add(1.0);

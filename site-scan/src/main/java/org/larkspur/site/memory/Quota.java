@@ -1,11 +1,15 @@
 package org.larkspur.site.memory;
 
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
 /** One kind of work's part of the {@link WorkMemory}: a floor that is always its own, and more while others leave it. */
 public final class Quota {
     private final long floor;
     private final long limit;
     private final Allowance common;
     private final long spare;
+    private final List<Runnable> caches = new CopyOnWriteArrayList<>();
     private long used;
 
     /** @param spare what it leaves of the common memory to more pressing work */
@@ -52,6 +56,15 @@ public final class Quota {
     public synchronized void giveBack(long bytes) {
         common.giveBack(beyondFloor(used) - beyondFloor(used - bytes));
         used -= bytes;
+    }
+
+    void onErasure(Runnable forgetting) {
+        caches.add(forgetting);
+    }
+
+    /** Empties the caches that it pays for. */
+    void erase() {
+        caches.forEach(Runnable::run);
     }
 
     public long limit() {

@@ -48,6 +48,13 @@ public final class SharedBuilds<K, V> {
                 .removalListener((_, value, _) -> budget.giveBack(bytes.applyAsInt(value)))
                 .executor(Runnable::run)
                 .build();
+        budget.onErasure(this::forgetAll);
+    }
+
+    /** A build that is under way still reaches those who wait for it, but is not kept. */
+    private synchronized void forgetAll() {
+        underWay.clear();
+        built.invalidateAll();
     }
 
     public Optional<V> ready(K key) {
@@ -106,12 +113,18 @@ public final class SharedBuilds<K, V> {
         return !coldest.isEmpty();
     }
 
+    private synchronized void keepUnlessForgotten(K key, Build<V> build, V value) {
+        if (build.equals(underWay.get(key))) {
+            keep(key, value);
+        }
+    }
+
     private V build(K key, Build<V> build, Function<IntSupplier, V> builder) {
         try {
             V value = built.getIfPresent(key);
             if (value == null) {
                 value = builder.apply(build::wanted);
-                keep(key, value);
+                keepUnlessForgotten(key, build, value);
             }
             underWay.remove(key, build);
             build.value().complete(value);

@@ -78,6 +78,11 @@ public final class WorkMemory {
         heavyConsumers = new Quota(LARGEST_CONSUMER + heavy, 256 * MIB + heavy, common, 64 * MIB);
     }
 
+    /** Summaries, tables and samples hold some rows' own cells, which must not outlast an erasure. */
+    public void forgetWhatRowsGave() {
+        Stream.of(tables, findings, summaries, auditSamples).forEach(Quota::erase);
+    }
+
     public long used() {
         return Stream.of(
                         steps,

@@ -109,7 +109,10 @@ final class Attempts {
         this.claims = new Claims(store);
         this.partRule = new PartRule(evaluator, new PolicyChecks(memory), CertificateFiles.in(store), store::fillsOf);
         this.clock = clock;
-        store.onErase(this::erase);
+        store.onErase(forgetVersions -> {
+ erase(forgetVersions);
+ memory.forgetWhatRowsGave();
+});
     }
 
     /** A job on an erased version hears at its next step that it is gone. */

@@ -141,6 +141,14 @@ final class GuardedSite implements AutoCloseable {
         }
     }
 
+    /** The one that a job would pin whose cohort tests these cuts. */
+    Snapshot versionAt(String column, Double... cuts) {
+        Set<Demand> demands = Set.of(new Demand(LOANS + "." + column, Optional.of(List.of(cuts)), false));
+        try (Pin pin = store.pinAnswering(_ -> demands, Set.of(LOANS))) {
+            return pin.snapshot();
+        }
+    }
+
     Verdict sum(RowExpr terms, RowExpr... filters) {
         return ask(new Fragment.Sums(new Cohort(LOANS, List.of(filters)), terms));
     }

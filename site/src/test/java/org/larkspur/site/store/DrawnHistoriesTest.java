@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -55,6 +57,53 @@ class DrawnHistoriesTest {
             assertThat(isolatesFew(served, loans.size())).as("seed %d", seed).isFalse();
         }
         assertThat(later).isGreaterThan(40);
+    }
+
+    /** Most loans come in their month's own period, and some of the old ones leave or default in each. Every served cohort counts. */
+    @Test
+    void norDoesOneWhereSegmentsMoveOnAlone(@TempDir Path root) throws IOException {
+        int alone = 0;
+        for (int seed = 0; seed < 30; seed++) {
+            Random random = new Random(seed);
+            List<Loan> loans = draw(random).stream()
+                    .map(loan -> inPeriod(loan, random))
+                    .toList();
+            Map<DataVersion, Integer> months = new HashMap<>();
+            Set<BitSet> served = new LinkedHashSet<>();
+            try (RollingSite site = new RollingSite(new Disks(root.resolve("site" + seed)), THRESHOLD)) {
+                site.yearCuts = IntStream.rangeClosed(1, MONTHS + 2).mapToObj(cut -> (double) cut).toList();
+                site.start(bookIn(0, loans));
+                for (int month = 0; month < MONTHS; month++) {
+                    site.publish(bookIn(month, loans));
+                    site.store.upkeep(0);
+                    months.putIfAbsent(site.store.current().version(), month);
+                    served.addAll(groupsOf(0, months.get(site.versionFor().version()), loans));
+                    served.addAll(groupsOf(2, months.get(site.versionFor("sex").version()), loans));
+                    int ofView = months.get(site.versionFor("year").version());
+                    for (double cut : site.yearCuts) {
+                        int from = months.get(site.versionAt(cut).version());
+                        BitSet above = where(loans, at -> loans.get(at).cells[RollingSite.YEAR] >= cut);
+                        List<BitSet> groups = groupsOf(0, from, loans);
+                        groups.forEach(group -> group.and(above));
+                        alone += from > ofView && served.addAll(groups) ? 1 : 0;
+                        served.addAll(groups);
+                    }
+                }
+            }
+            assertThat(isolatesFew(List.copyOf(served), loans.size())).as("seed %d", seed).isFalse();
+        }
+        assertThat(alone).isGreaterThan(60);
+    }
+
+    private static Loan inPeriod(Loan loan, Random random) {
+        double[] cells = loan.cells.clone();
+        boolean isOld = loan.arrives == 0;
+        cells[RollingSite.YEAR] = isOld ? random.nextInt(3) : loan.arrives + (random.nextInt(60) == 0 ? 1 : 2);
+        return new Loan(
+                loan.arrives,
+                isOld ? random.nextInt(1, 14) : loan.leaves,
+                isOld && loan.defaults == NEVER ? random.nextInt(1, 40) : loan.defaults,
+                cells);
     }
 
     /** The search has teeth: this is the rule without classes. */

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.codec.NumberedVersion;
+import org.larkspur.testing.KnownIssue;
 
 /** The book starts with 4,000 loans. Every fifth has defaulted, and the first half are of a past year. */
 class RollingBookTest {
@@ -177,6 +178,48 @@ class RollingBookTest {
 
         assertThat(site.rowsFor()).isEqualTo(4501);
         assertThat(site.rowsFor("year")).isEqualTo(4500);
+    }
+
+    @Test
+    void aSegmentOfTwoLevelsIsNoFlagThatHoldsBackTheWholeBook() throws IOException {
+        site.declaresOutcome = false;
+        book.values().forEach(row -> row[SEX] /= 2);
+        site.start(book);
+        add(1500).forEach((key, row) -> row[SEX] = key < 4018 ? 1 : 0);
+        site.publish(book);
+
+        assertThat(site.state()).contains("whole book: serving", "by sex: still serving");
+    }
+
+    /** The past year has 20 changed defaults a month, and the rest of the book has many. */
+    @Test
+    void aViewThatAnErasureHasClosedGathersItsCoverOverSeveralMonths() throws IOException {
+        site.start(book);
+        book.remove(5L);
+        add(1000);
+        assertThat(site.publish(book, ERASE, 1)).contains("whole book: serving", "by year: closed");
+        assertThat(site.store.freshnessOf(site.store.current().version()).get(Disks.LOANS).closed()).containsExactly("year");
+        for (long month = 1; month <= 3; month++) {
+            assertThat(site.state()).contains("by year: closed");
+            book.headMap(100 + 100 * month).tailMap(100L).clear();
+            add(1000);
+            site.publish(book);
+            site.store.upkeep(0);
+        }
+
+        assertThat(site.state()).contains("by year: serving");
+        assertThat(site.store.versions()).hasSize(1);
+    }
+
+    @Test
+    @KnownIssue(value = "K76: an erasure takes the cover of all loans that left, and each segment's older rows", symptom = "by year: closed")
+    void anErasureAmongAnOrdinaryMonthsChangesClosesNothing() throws IOException {
+        site.start(book);
+        book.headMap(500L).clear();
+        book.remove(3000L);
+        add(1000);
+
+        assertThat(site.publish(book, ERASE, 1)).doesNotContain("closed");
     }
 
     @Test

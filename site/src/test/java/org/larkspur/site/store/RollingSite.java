@@ -27,6 +27,7 @@ final class RollingSite implements AutoCloseable, Declarations {
 
     final Disks disks;
     boolean declaresOutcome = true;
+    List<Double> yearCuts = List.of(1.0);
     boolean needsApprovals = true;
     Runnable whileJudging = () -> {};
     SiteStore store;
@@ -69,7 +70,7 @@ final class RollingSite implements AutoCloseable, Declarations {
 
     @Override
     public Optional<List<Double>> cutsOf(DatasetName dataset, String column) {
-        return Optional.of(List.of(1.0)).filter(_ -> column.equals("year") || column.equals("sex"));
+        return Optional.of(column.equals("year") ? yearCuts : List.of(1.0)).filter(_ -> column.equals("year") || column.equals("sex"));
     }
 
     @Override
@@ -106,6 +107,14 @@ final class RollingSite implements AutoCloseable, Declarations {
     Snapshot versionFor(String... declared) {
         Set<Demand> views = Stream.of(declared).map(name -> "loans." + name).map(Demand::allOf).collect(Collectors.toSet());
         try (Pin pin = store.pinAnswering(_ -> views, Set.of(Disks.LOANS))) {
+            return pin.snapshot();
+        }
+    }
+
+    /** The one that a job would pin whose cohort tests these cuts of the year. */
+    Snapshot versionAt(Double... cuts) {
+        Set<Demand> demands = Set.of(new Demand("loans.year", Optional.of(List.of(cuts)), false));
+        try (Pin pin = store.pinAnswering(_ -> demands, Set.of(Disks.LOANS))) {
             return pin.snapshot();
         }
     }
