@@ -56,17 +56,21 @@ public final class CanonicalText {
     /** The operator with these words, if it is one that a filter on stored columns is made of, and nothing of it is open or hashed. */
     public static Optional<RowOp> operatorOf(String text) {
         String[] words = text.split(" ", -1);
-        return Optional.ofNullable(switch (words[0]) {
-            case "read" -> new RowOp.Source(new DatasetName(words[1]), Integer.parseInt(words[3]));
-            case "constant" -> words.length == 2 ? new RowOp.Constant(Matrix.scalar(Double.parseDouble(words[1]))) : null;
-            case "columns" -> new RowOp.Select(Stream.of(words[1].split(",", -1))
-                    .map(range -> range.split(":", 2))
-                    .flatMapToInt(ends -> IntStream.range(Integer.parseInt(ends[0]) - 1, Integer.parseInt(ends[ends.length - 1])))
-                    .toArray());
-            case "map" -> new RowOp.Unary(UnaryOp.valueOf(words[1]));
-            case "zip" -> new RowOp.Binary(BinaryOp.valueOf(words[1]));
-            default -> null;
-        });
+        return Optional.ofNullable(
+                switch (words[0]) {
+                    case "read" -> new RowOp.Source(new DatasetName(words[1]), Integer.parseInt(words[3]));
+                    case "constant" ->
+                        words.length == 2 ? new RowOp.Constant(Matrix.scalar(Double.parseDouble(words[1]))) : null;
+                    case "columns" ->
+                        new RowOp.Select(Stream.of(words[1].split(",", -1))
+                                .map(range -> range.split(":", 2))
+                                .flatMapToInt(ends -> IntStream.range(
+                                        Integer.parseInt(ends[0]) - 1, Integer.parseInt(ends[ends.length - 1])))
+                                .toArray());
+                    case "map" -> new RowOp.Unary(UnaryOp.valueOf(words[1]));
+                    case "zip" -> new RowOp.Binary(BinaryOp.valueOf(words[1]));
+                    default -> null;
+                });
     }
 
     public static String of(Fragment fragment, boolean bound) {

@@ -21,7 +21,7 @@ public record Freshness(Map<String, LocalDate> byView, List<DataVersion> earlier
     public Freshness {
         byView = Map.copyOf(byView);
         earlier = List.copyOf(earlier);
- closed = List.copyOf(closed);
+        closed = List.copyOf(closed);
     }
 
     public Freshness(Map<String, LocalDate> byView) {

@@ -64,7 +64,7 @@ final class ConsortiumRoutes {
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<Double>> segments,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> asOf,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> earlierVersions,
- @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> closedViews) {}
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> closedViews) {}
 
     private record Site(
             String name,
@@ -219,7 +219,8 @@ final class ConsortiumRoutes {
                         datesOf(holding),
                         holding.freshness().earlier().stream()
                                 .map(DataVersion::name)
-                                .toList(), holding.freshness().closed()))
+                                .toList(),
+                        holding.freshness().closed()))
                 .toList();
         List<String> sameKeys = catalog.datasets().stream()
                 .filter(other -> !other.dataset().equals(map.dataset()) && other.hasKeysOf(map))

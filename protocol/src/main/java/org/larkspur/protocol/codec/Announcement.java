@@ -278,7 +278,7 @@ public record Announcement(
                         .map(DataVersion::name)
                         .toList())
                 .addAllClosedViews(holding.freshness().closed())
-.putAllAsOf(daysOf(holding.freshness()))
+                .putAllAsOf(daysOf(holding.freshness()))
                 .setRows(holding.rows())
                 .setMeanKey(holding.meanKey())
                 .setMeanKeyRest(holding.meanKeyRest())
@@ -292,7 +292,7 @@ public record Announcement(
         return new Freshness(
                 dates,
                 holding.getEarlierVersionsList().stream().map(DataVersion::new).toList(),
- holding.getClosedViewsList());
+                holding.getClosedViewsList());
     }
 
     private static Map<String, Integer> daysOf(Freshness freshness) {

@@ -78,7 +78,7 @@ final class ArgumentRules {
         return new ProcedureShapes(
                 signature,
                 rules.columns,
-rules.conjunctions,
+                rules.conjunctions,
                 rules.cohort,
                 List.copyOf(rules.probes),
                 rules.uses.rarities(!signature.guardsPairs()),

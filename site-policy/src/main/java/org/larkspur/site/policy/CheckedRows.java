@@ -36,7 +36,7 @@ final class CheckedRows {
             Certificates certificates,
             PolicyChecks checks,
             Workspace workspace,
- boolean isOfExchange) {
+            boolean isOfExchange) {
         this.snapshot = passes.request().snapshot();
         this.segments = segments;
         this.screen = screen;

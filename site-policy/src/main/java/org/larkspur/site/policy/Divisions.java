@@ -45,8 +45,13 @@ final class Divisions {
     private final Map<RowExpr, Optional<Parts>> cuts = new HashMap<>();
 
     Divisions(
-            Snapshot snapshot, Segments segments, Screen screen, PartRules rules, Function<Table, PartCounts> counts, boolean isOfExchange) {
- this.isOfExchange = isOfExchange;
+            Snapshot snapshot,
+            Segments segments,
+            Screen screen,
+            PartRules rules,
+            Function<Table, PartCounts> counts,
+            boolean isOfExchange) {
+        this.isOfExchange = isOfExchange;
         this.snapshot = snapshot;
         this.segments = segments;
         this.screen = screen;
@@ -63,9 +68,8 @@ final class Divisions {
     }
 
     static List<RowExpr> conjunctsOf(List<RowExpr> conditions) {
-        List<RecipeColumn> filters = conditions.stream()
-                .map(filter -> RecipeColumn.of(filter, 0))
-                .toList();
+        List<RecipeColumn> filters =
+                conditions.stream().map(filter -> RecipeColumn.of(filter, 0)).toList();
         return RecipeColumn.beneath(filters, step -> !step.is(BinaryOp.AND)).stream()
                 .filter(step -> !step.is(BinaryOp.AND))
                 .map(RecipeColumn::recipe)
@@ -95,12 +99,14 @@ final class Divisions {
                 filter,
                 _ -> segments.cutBy(filter)
                         .filter(own ->
-                                partsOfJob.stream().allMatch(all -> all.and(own).equals(all)) && isKeptApart(filter, own)));
+                                partsOfJob.stream().allMatch(all -> all.and(own).equals(all))
+                                        && isKeptApart(filter, own)));
     }
 
     /** A view that waits has no segments for a call, except at the cuts that its arguments name. */
     private boolean isKeptApart(RowExpr filter, Parts parts) {
-        if (parts.starts().keySet().stream().allMatch(column -> ServedParts.changesBy(column, snapshot).isServed())) {
+        if (parts.starts().keySet().stream()
+                .allMatch(column -> ServedParts.changesBy(column, snapshot).isServed())) {
             return true;
         }
         Parts ofJob = segments.namedBy(screen.conditions().orElse(Set.of(filter)));
@@ -124,7 +130,9 @@ final class Divisions {
 
     private ServedParts servedTo(Fragment fragment) {
         boolean onlyCounts = screen.onlyCounts()
-                && (GateProbe.asksForADecision(fragment) || Bound.countedBy(fragment).isPresent() || countsRows(fragment))
+                && (GateProbe.asksForADecision(fragment)
+                        || Bound.countedBy(fragment).isPresent()
+                        || countsRows(fragment))
                 && !segments.readOutcome(fragment.roots());
         return new ServedParts(snapshot, fragment, onlyCounts);
     }
@@ -150,7 +158,8 @@ final class Divisions {
                         || !some.isServed()
                         || some.later().isPresent())
                 .toList();
-        Parts all = own.starts().isEmpty() ? own : own.andOthersOf(allSegments.computeIfAbsent(base, segments::allBeside));
+        Parts all =
+                own.starts().isEmpty() ? own : own.andOthersOf(allSegments.computeIfAbsent(base, segments::allBeside));
         SummedSet taken = SummedSet.where(cohort.stream()
                 .filter(filter -> beside.containsAll(filter.datasets()))
                 .collect(Collectors.toSet()));

@@ -93,8 +93,9 @@ final class GroupLists {
         List<CertifiedGroups> certified = subjects.stream()
                 .flatMap(subject -> site.certificates().of(subject).stream())
                 .toList();
-        List<List<CertifiedGroups>> besides =
-                subjects.stream().map(subject -> certifiedBeside(subject, asked)).toList();
+        List<List<CertifiedGroups>> besides = subjects.stream()
+                .map(subject -> certifiedBeside(subject, asked))
+                .toList();
         if (!site.certificates().missing().isEmpty()) {
             return Optional.empty();
         }

@@ -99,7 +99,8 @@ final class OutcomeCounts {
                 .flatMap(cells -> Stream.of(rows.own(), rows.ofJob())
                         .distinct()
                         .filter(division -> site.divisions().besides(fragment, division).stream()
-                                .allMatch(other -> answerIn(other, fragment, rows, cells, declared.getFirst()).isPresent()))
+                                .allMatch(other -> answerIn(other, fragment, rows, cells, declared.getFirst())
+                                        .isPresent()))
                         .flatMap(division -> answerIn(division, fragment, rows, cells, declared.getFirst()).stream())
                         .findFirst());
     }

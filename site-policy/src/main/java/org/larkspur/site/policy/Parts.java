@@ -80,7 +80,8 @@ record Parts(SortedMap<StoredColumn, List<Double>> starts, List<RowExpr> folds) 
     /** With that column's segments pooled, except at these cuts. */
     Parts cutOnlyAt(StoredColumn column, List<Double> cuts) {
         SortedMap<StoredColumn, List<Double>> own = new TreeMap<>(starts);
-        own.computeIfPresent(column, (_, all) -> all.stream().filter(cuts::contains).toList());
+        own.computeIfPresent(
+                column, (_, all) -> all.stream().filter(cuts::contains).toList());
         return new Parts(own, folds);
     }
 

@@ -59,7 +59,7 @@ final class ProcedureShapes implements Screen {
         this.onlyCounts = onlyCounts;
         this.splits = splits;
         this.conjunctions = conjunctions;
- this.conditions = conjunctions.stream().flatMap(List::stream).collect(Collectors.toSet());
+        this.conditions = conjunctions.stream().flatMap(List::stream).collect(Collectors.toSet());
         this.rarities = rarities;
         this.signature = signature;
         this.cohort = cohort.stream().map(ProcedureShapes::plainOf).collect(Collectors.toSet());

@@ -78,7 +78,8 @@ final class Segments {
             List<RowExpr> own = conjuncts.stream()
                     .filter(condition -> {
                         Parts named = namedBy(List.of(condition));
-                        return named.folds().isEmpty() && named.starts().keySet().equals(Set.of(column));
+                        return named.folds().isEmpty()
+                                && named.starts().keySet().equals(Set.of(column));
                     })
                     .toList();
             tested = tested.cutOnlyAt(
@@ -91,8 +92,8 @@ final class Segments {
     }
 
     private static boolean holdAt(double value, List<RowExpr> conditions) {
-        Map<RowExpr, Matrix> values =
-                PlainEvaluator.values(conditions, ColumnReader::isRead, step -> Matrix.filled(1, step.cols(), value), 1);
+        Map<RowExpr, Matrix> values = PlainEvaluator.values(
+                conditions, ColumnReader::isRead, step -> Matrix.filled(1, step.cols(), value), 1);
         return conditions.stream().allMatch(condition -> values.get(condition).get(0, 0) != 0);
     }
 

@@ -89,7 +89,8 @@ record ServedParts(Snapshot snapshot, Fragment fragment, boolean onlyCounts) {
     private OptionalInt finestFor(Parts parts) {
         List<Changes> all = comparisonsIn(parts);
         return IntStream.range(0, all.size())
-                .filter(at -> all.get(at).cuts().serve(parts.starts().firstEntry().getValue(), onlyCounts))
+                .filter(at ->
+                        all.get(at).cuts().serve(parts.starts().firstEntry().getValue(), onlyCounts))
                 .findFirst();
     }
 

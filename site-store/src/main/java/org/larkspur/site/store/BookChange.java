@@ -157,7 +157,9 @@ final class BookChange {
             List<String> untouched = versionOf(own.name()).isPresent() ? untouchedIn(view, step) : List.of();
             Optional<String> lack = unmetIn(view, recordIn(step.from), step, untouched);
             Optional<SegmentChoice> choice = choiceAfter(step, untouched);
-            if (lack.isEmpty() && choice.isPresent() && !choice.get().passes(choice.get().all(), false)) {
+            if (lack.isEmpty()
+                    && choice.isPresent()
+                    && !choice.get().passes(choice.get().all(), false)) {
                 lack = Optional.of("too few rows have changed since some of its segments were served");
             }
             lack = lack.isPresent() ? lack : shortCoverOf(view, beside);
@@ -206,7 +208,8 @@ final class BookChange {
                         part,
                         isEmpty
                                 ? !step.turnover.touches(view, part)
-                                : untouched.contains(Changes.Span.of(part, own.starts()).text()));
+                                : untouched.contains(
+                                        Changes.Span.of(part, own.starts()).text()));
             }
             return Optional.of(new SegmentChoice(own.starts(), versions, quiet::get, this));
         }
@@ -232,13 +235,16 @@ final class BookChange {
                             .map(cover -> keepsList ? cover : cover.withUntouched(untouched))
                             .toList());
             if (choice.isPresent()) {
-                List<SegmentChoice.Comparison> newer = new ArrayList<>(choice.get().comparisonsFor(choice.get().all()));
+                List<SegmentChoice.Comparison> newer =
+                        new ArrayList<>(choice.get().comparisonsFor(choice.get().all()));
                 newer.removeIf(comparison -> comparison.version().equals(step.from));
                 int number = record(newer, choice.get());
                 // Rows that were only added leave the earlier comparisons as binding as they were.
-                boolean carries = step.turnover.kind() != Kind.REWRITE && recordIn(step.from).equals(own.name());
-                for (String name :
-                        carries ? partsIn(step.from).getFirst().covers().comparisonsOf(own.name()) : List.<String>of()) {
+                boolean carries = step.turnover.kind() != Kind.REWRITE
+                        && recordIn(step.from).equals(own.name());
+                for (String name : carries
+                        ? partsIn(step.from).getFirst().covers().comparisonsOf(own.name())
+                        : List.<String>of()) {
                     covers.put(Covers.comparisonOf(own.name(), number++), coversOf(name, step));
                 }
             }
@@ -256,7 +262,9 @@ final class BookChange {
                     int summed = divides ? alone.cardinality() : 0;
                     int counted = choice.aloneAmong(cuts.counted()).cardinality() - summed;
                     String some = (summed == 0 ? "" : ". Segments that move on alone: " + summed)
-                            + (counted <= 0 ? "" : ". Segments that move on only for monitoring their rows: " + counted);
+                            + (counted <= 0
+                                    ? ""
+                                    : ". Segments that move on only for monitoring their rows: " + counted);
                     covers.put(own.name(), forEach(Cover.lacking(lack + some).with(cuts)));
                     record(choice.comparisonsFor(borders), choice);
                     return divides;
@@ -270,7 +278,8 @@ final class BookChange {
         private int record(List<SegmentChoice.Comparison> comparisons, SegmentChoice choice) throws IOException {
             int number = 0;
             for (SegmentChoice.Comparison comparison : comparisons) {
-                List<String> untouched = Stream.of(comparison.cuts().summed(), comparison.cuts().counted())
+                List<String> untouched = Stream.of(
+                                comparison.cuts().summed(), comparison.cuts().counted())
                         .flatMap(cuts -> choice.untouchedAmong(cuts).stream())
                         .distinct()
                         .toList();
@@ -285,7 +294,9 @@ final class BookChange {
 
         private List<Cover> coversSince(Publication from) throws IOException {
             Step step = stepSince(from);
-            return step == whole && (whole.turnover.kind() == Kind.REWRITE || recordIn(from).equals(Changes.WHOLE))
+            return step == whole
+                            && (whole.turnover.kind() == Kind.REWRITE
+                                    || recordIn(from).equals(Changes.WHOLE))
                     ? covers.get(Changes.WHOLE)
                     : coversOf(recordIn(from), step);
         }
@@ -370,7 +381,7 @@ final class BookChange {
                     earlier.get(at).lack(),
                     ofFlags ? matured : earlier.get(at).matured(),
                     keepsCodes(step) ? earlier.get(at).untouched() : List.of(),
- earlier.get(at).cuts()));
+                    earlier.get(at).cuts()));
         }
         return covers;
     }

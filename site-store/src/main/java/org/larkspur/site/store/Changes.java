@@ -28,13 +28,21 @@ public record Changes(
         Optional<Matured> matured,
         List<Span> untouched,
         Optional<OfFlags> later,
- ServedCuts cuts,
- List<Changes> comparisons) {
+        ServedCuts cuts,
+        List<Changes> comparisons) {
     /** The view of a job that tests no declared column. */
     public static final String WHOLE = Freshness.ALL;
 
-    public static final Changes NONE =
-            new Changes("", true, RowHistory.FIRST, Optional.empty(), Optional.empty(), List.of(), Optional.empty(), ServedCuts.NONE, List.of());
+    public static final Changes NONE = new Changes(
+            "",
+            true,
+            RowHistory.FIRST,
+            Optional.empty(),
+            Optional.empty(),
+            List.of(),
+            Optional.empty(),
+            ServedCuts.NONE,
+            List.of());
 
     /** The same rows, which differ only in their flags. */
     public record Matured(Snapshot before, Snapshot after) {}

@@ -134,9 +134,11 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
             List<BitSet> served = Stream.concat(beside.stream(), Stream.of(view))
                     .flatMap(own -> groupsOf(own, Known::group, null).stream())
                     .toList();
-            List<List<BitSet>> others =
-                    beside.stream().map(own -> groupsOf(own, Known::newGroup, pools.get(own))).toList();
-            return new CoverRule(atoms, served, least).shortCoverOf(groupsOf(view, Known::newGroup, pools.get(view)), others);
+            List<List<BitSet>> others = beside.stream()
+                    .map(own -> groupsOf(own, Known::newGroup, pools.get(own)))
+                    .toList();
+            return new CoverRule(atoms, served, least)
+                    .shortCoverOf(groupsOf(view, Known::newGroup, pools.get(view)), others);
         }
 
         private IntStream partitionsOf(int view) {
@@ -151,8 +153,7 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
                 int atom = 0;
                 for (Known known : counts.keySet()) {
                     long group = pools == null ? known.all[column] : pools.groupOf(known.all[column]);
- members.computeIfAbsent(group, _ -> new BitSet())
-                            .set(atom++);
+                    members.computeIfAbsent(group, _ -> new BitSet()).set(atom++);
                 }
                 members.remove(0L);
                 all.addAll(members.values());
@@ -220,7 +221,8 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
      *     segment is served alone
      * @param erases whether the keys that the version lacks must go. A group that had one is then forgotten
      */
-    RowSource serving(List<Partition> served, Map<Integer, Pools> pools, DataVersion version, LongPredicate isNew, boolean erases)
+    RowSource serving(
+            List<Partition> served, Map<Integer, Pools> pools, DataVersion version, LongPredicate isNew, boolean erases)
             throws IOException {
         int[] ofGroups = IntStream.range(0, partitions.size()).map(Known::group).toArray();
         Set<List<Long>> forgotten = new HashSet<>();
@@ -238,8 +240,9 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
                     known.all[ofGroups[at]] = 0;
                 }
             }
-            if (row == null && IntStream.of(ofGroups).allMatch(at -> known.all[at] == 0)) {
-                // It left before any view's version, so it can give no more cover.
+            if (row == null
+                    && IntStream.of(ofGroups).allMatch(at -> known.all[at] == 0 && known.all[at + 1] == known.all[0])) {
+                // Every view has been served since it left, so it can give no more cover.
                 known.setClasses(CoverRule.UNKNOWN);
             }
             return row != null || !erases;

@@ -46,7 +46,9 @@ public record Covers(String classes, Map<String, Cover> views) {
             String lack,
             Map<String, Long> matured,
             List<String> untouched,
-            @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = NoCuts.class) ServedCuts cuts) {
+
+            @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = NoCuts.class)
+            ServedCuts cuts) {
         static final Cover PLAIN = new Cover("", Map.of(), "");
 
         public Cover {

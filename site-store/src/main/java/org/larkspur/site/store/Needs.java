@@ -51,7 +51,8 @@ record Needs(BookGroups groups, int threshold, int leastPart, int bins, boolean 
         Stream.of(turnover.arrived(), turnover.matured(), countsDepartures ? turnover.left() : List.<RowSample.Row>of())
                 .flatMap(List::stream)
                 .forEach(row -> RowSample.count(row, changed));
-        for (RowSample.Row row : turnover.kind() == Turnover.Kind.FLAGS ? turnover.matured() : List.<RowSample.Row>of()) {
+        for (RowSample.Row row :
+                turnover.kind() == Turnover.Kind.FLAGS ? turnover.matured() : List.<RowSample.Row>of()) {
             // With nothing else changed, a row hides as much in the state that it has left.
             row.kinds().stream()
                     .map(BookGroups::flagOf)
@@ -85,9 +86,8 @@ record Needs(BookGroups groups, int threshold, int leastPart, int bins, boolean 
                 boolean stays = (isAppend ? has : totals[kind]) == 0
                         || untouched.test(part)
                         || (ofFlags && partsStay && (kind == BookGroups.ANY || !alone.test(BookGroups.flagOf(kind))));
-                long needs = stays
-                        ? 0
-                        : kind == BookGroups.ANY ? ofRows(counts, part, scope) : of(view, kind, totals, has);
+                long needs =
+                        stays ? 0 : kind == BookGroups.ANY ? ofRows(counts, part, scope) : of(view, kind, totals, has);
                 if ((double) has < leastShare * (double) needs) {
                     leastShare = (double) has / (double) needs;
                     worst = Optional.of(String.format(

@@ -210,7 +210,8 @@ public record Publication(DataVersion version, List<Part> parts) {
     /** Whether it answers every cohort that the other does. */
     boolean answersAllOf(Publication other) {
         return waitingViews().stream()
-                .allMatch(view -> other.waitingViews().contains(view) && cutsOf(view).containAll(other.cutsOf(view)));
+                .allMatch(view ->
+                        other.waitingViews().contains(view) && cutsOf(view).containAll(other.cutsOf(view)));
     }
 
     /** Those that are not lost. */

@@ -109,7 +109,8 @@ final class SegmentChoice {
     private Borders summing(int[] segments, Borders from) throws IOException {
         Borders chosen = from;
         for (int part : segments) {
-            chosen = ifPassing(new Borders(with(chosen.summed, part), with(chosen.counted, part)), !isNew(part), chosen);
+            chosen =
+                    ifPassing(new Borders(with(chosen.summed, part), with(chosen.counted, part)), !isNew(part), chosen);
         }
         return chosen;
     }
@@ -246,7 +247,9 @@ final class SegmentChoice {
     }
 
     private boolean isUntouched(int run, int[] runs) {
-        int[] parts = IntStream.range(0, runs.length).filter(part -> runs[part] == run).toArray();
+        int[] parts = IntStream.range(0, runs.length)
+                .filter(part -> runs[part] == run)
+                .toArray();
         return parts.length > 0 && IntStream.of(parts).allMatch(untouched);
     }
 

@@ -122,7 +122,9 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
                                 Optional.empty(),
                                 matured(copies.get(Copies.LATER_BEFORE), copies.get(Copies.LATER_AFTER)),
                                 untouched,
-                                Optional.empty(), ServedCuts.NONE, List.of())));
+                                Optional.empty(),
+                                ServedCuts.NONE,
+                                List.of())));
         return new Changes(
                 Sha256.hex(name.toString()),
                 own.lack().isEmpty(),
@@ -130,7 +132,9 @@ record Snapshots(StoreSettings settings, TableDirectory directory, TableRestorer
                 Optional.ofNullable(copies.get(Copies.LEFT)),
                 matured(copies.get(Copies.BEFORE), copies.get(Copies.AFTER)),
                 untouched,
-later, own.cuts(), comparisons);
+                later,
+                own.cuts(),
+                comparisons);
     }
 
     private static Optional<Changes.Matured> matured(Snapshot before, Snapshot after) {

@@ -129,7 +129,8 @@ final class Versions {
                 .toList();
     }
 
-    private static List<DataVersion> neededAmong(List<Publication> live, BiPredicate<Publication, Publication> replaces) {
+    private static List<DataVersion> neededAmong(
+            List<Publication> live, BiPredicate<Publication, Publication> replaces) {
         List<Publication> needed = new ArrayList<>();
         for (Publication version : live.reversed()) {
             if (needed.stream().noneMatch(newer -> replaces.test(newer, version))) {

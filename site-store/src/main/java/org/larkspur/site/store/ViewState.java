@@ -66,7 +66,16 @@ record ViewState(DatasetName dataset, String column, Optional<Publication> versi
             state.date().ifPresent(day -> own.putIfAbsent(state.column, day));
         }
         Map<DatasetName, Freshness> all = new TreeMap<>();
-        dates.forEach((dataset, own) -> all.put(dataset, new Freshness(own, earlier, states.stream().filter(state -> state.dataset.equals(dataset) && state.version.isEmpty()).map(ViewState::column).distinct().toList())));
+        dates.forEach((dataset, own) -> all.put(
+                dataset,
+                new Freshness(
+                        own,
+                        earlier,
+                        states.stream()
+                                .filter(state -> state.dataset.equals(dataset) && state.version.isEmpty())
+                                .map(ViewState::column)
+                                .distinct()
+                                .toList())));
         return all;
     }
 

@@ -110,9 +110,9 @@ final class Attempts {
         this.partRule = new PartRule(evaluator, new PolicyChecks(memory), CertificateFiles.in(store), store::fillsOf);
         this.clock = clock;
         store.onErase(forgetVersions -> {
- erase(forgetVersions);
- memory.forgetWhatRowsGave();
-});
+            erase(forgetVersions);
+            memory.forgetWhatRowsGave();
+        });
     }
 
     /** A job on an erased version hears at its next step that it is gone. */
@@ -187,7 +187,12 @@ final class Attempts {
         } else if (resumed.isPresent()) {
             pin = pinFor(resumed.get(), () -> served.has(resumed.get(), analyst, script, job));
         } else {
-            try (Pin whole = store.pinAnswering(current -> script.demandsIn(current, policy.approvals(), !current.tables().keySet().containsAll(datasets)), datasets)) {
+            try (Pin whole = store.pinAnswering(
+                    current -> script.demandsIn(
+                            current,
+                            policy.approvals(),
+                            !current.tables().keySet().containsAll(datasets)),
+                    datasets)) {
                 pin = store.pin(whole.snapshot().versionAmong(included, pinned));
             }
         }

@@ -29,6 +29,22 @@ class SharedBuildsTest {
     }
 
     @Test
+    void anErasureLeavesNothingThatWasBuiltOrBegunBeforeIt() {
+        WorkMemory memory = new WorkMemory(0);
+        var summaries = new SharedBuilds<String, Integer>(memory.summaries, bytes -> bytes);
+        summaries.get("built", () -> false, _ -> 40);
+
+        assertThat(summaries.get("begun", () -> false, _ -> {
+                    memory.forgetWhatRowsGave();
+                    return 30;
+                }))
+                .isEqualTo(30);
+        assertThat(memory.used()).isZero();
+        assertThat(List.of("built", "begun"))
+                .noneMatch(key -> summaries.ready(key).isPresent());
+    }
+
+    @Test
     void theCacheStaysWithinItsBudget() {
         List<String> keys = List.of("a", "b", "c", "d");
         keys.forEach(key -> builds.get(key, () -> false, _ -> key.repeat(40)));

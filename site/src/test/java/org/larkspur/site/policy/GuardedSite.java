@@ -135,7 +135,10 @@ final class GuardedSite implements AutoCloseable {
 
     /** The one that a job with a cohort on these columns would pin. */
     Snapshot versionFor(String... declared) {
-        Set<Demand> views = Stream.of(declared).map(name -> LOANS + "." + name).map(Demand::allOf).collect(Collectors.toSet());
+        Set<Demand> views = Stream.of(declared)
+                .map(name -> LOANS + "." + name)
+                .map(Demand::allOf)
+                .collect(Collectors.toSet());
         try (Pin pin = store.pinAnswering(_ -> views, Set.of(LOANS))) {
             return pin.snapshot();
         }

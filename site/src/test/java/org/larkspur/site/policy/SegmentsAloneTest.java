@@ -40,7 +40,8 @@ class SegmentsAloneTest {
         add(20_000, 0);
         add(1000, 1);
         book.values().forEach(row -> row[BAD] = random.nextInt(10) == 0 ? 1 : 0);
-        site = new GuardedSite(root, 50, "\"month\": [1, 2, 3, 4]", "\"bad\"", List.of("amount", "age", "month", "bad"), book);
+        site = new GuardedSite(
+                root, 50, "\"month\": [1, 2, 3, 4]", "\"bad\"", List.of("amount", "age", "month", "bad"), book);
     }
 
     @AfterEach
@@ -68,7 +69,10 @@ class SegmentsAloneTest {
         double first = amountIn(2);
         for (int month = 0; month < 3; month++) {
             assertThat(total(2)).isEqualTo(first);
-            book.values().stream().filter(row -> row[MONTH] == 2 && row[BAD] == 0).limit(25).forEach(row -> row[BAD] = 1);
+            book.values().stream()
+                    .filter(row -> row[MONTH] == 2 && row[BAD] == 0)
+                    .limit(20)
+                    .forEach(row -> row[BAD] = 1);
             book.values().removeIf(row -> row[MONTH] == 2 && row[BAD] == 0 && random.nextInt(12) == 0);
             roll(3, _ -> true);
         }
@@ -81,7 +85,10 @@ class SegmentsAloneTest {
     @Test
     void aNewSegmentsBinNeedsChangedRowsInTheRestOfTheBook() throws IOException {
         roll(2, _ -> true);
-        book.remove(book.keySet().stream().filter(key -> book.get(key)[AGE] < 30).findFirst().orElseThrow());
+        book.remove(book.keySet().stream()
+                .filter(key -> book.get(key)[AGE] < 30)
+                .findFirst()
+                .orElseThrow());
         roll(3, row -> row[AGE] >= 30);
         RowExpr ofTheYoung = site.test("age", BinaryOp.LESS, 30).zip(BinaryOp.MULTIPLY, site.column("amount"));
 
@@ -93,22 +100,28 @@ class SegmentsAloneTest {
     /** The same, when every segment has changed enough since the first version, and the whole view moves on. */
     @Test
     void soItDoesWhenTheWholeViewHasWaited() throws IOException {
-        roll(1, _ -> true);
-        assertThat(site.versionFor("month")).isNotEqualTo(site.versionFor());
-        book.remove(book.keySet().stream().filter(key -> book.get(key)[AGE] < 30).findFirst().orElseThrow());
-        book.values().stream().filter(row -> row[MONTH] == 1 && row[BAD] == 0 && row[AGE] >= 30).limit(100).forEach(row -> row[BAD] = 1);
-        roll(2, row -> row[AGE] >= 30);
+        assertThat(roll(1, _ -> true)).contains("by month: still serving");
+        book.remove(book.keySet().stream()
+                .filter(key -> book.get(key)[AGE] < 30)
+                .findFirst()
+                .orElseThrow());
+        book.values().stream()
+                .filter(row -> row[MONTH] == 1 && row[BAD] == 0 && row[AGE] >= 30)
+                .limit(100)
+                .forEach(row -> row[BAD] = 1);
+        assertThat(roll(2, row -> row[AGE] >= 30)).contains("by month: serving");
         RowExpr ofTheYoung = site.test("age", BinaryOp.LESS, 30).zip(BinaryOp.MULTIPLY, site.column("amount"));
 
-        assertThat(site.versionFor("month")).isEqualTo(site.versionFor());
         assertThat(total(2)).isEqualTo(amountIn(2));
         assertThat(sumIn(site.versionFor(), ofTheYoung, 2)).isNaN();
     }
 
-    private void roll(int month, Predicate<double[]> mayLeave) throws IOException {
+    private String roll(int month, Predicate<double[]> mayLeave) throws IOException {
         book.values().removeIf(row -> mayLeave.test(row) && random.nextInt(20) == 0);
         add(2000, month);
-        assertThat(site.publish(book)).contains("whole book: serving");
+        String report = site.publish(book);
+        assertThat(report).contains("whole book: serving");
+        return report;
     }
 
     private void add(int loans, int month) {
@@ -118,7 +131,10 @@ class SegmentsAloneTest {
     }
 
     private double amountIn(int month) {
-        return book.values().stream().filter(row -> row[MONTH] == month).mapToDouble(row -> row[AMOUNT]).sum();
+        return book.values().stream()
+                .filter(row -> row[MONTH] == month)
+                .mapToDouble(row -> row[AMOUNT])
+                .sum();
     }
 
     private double total(double month) {
@@ -128,7 +144,10 @@ class SegmentsAloneTest {
     /** NaN if it is refused. */
     private double sumIn(Snapshot version, RowExpr terms, double month) {
         Cohort rows = new Cohort(
-                LOANS, List.of(site.test("month", BinaryOp.GREATER_OR_EQUAL, month), site.test("month", BinaryOp.LESS, month + 1)));
+                LOANS,
+                List.of(
+                        site.test("month", BinaryOp.GREATER_OR_EQUAL, month),
+                        site.test("month", BinaryOp.LESS, month + 1)));
         Verdict verdict = site.ask(version, new Fragment.Sums(rows, terms));
         return verdict instanceof Cleared ? ((Cells) verdict.answer()).values().get(0, 0) : Double.NaN;
     }

@@ -65,13 +65,14 @@ class DrawnHistoriesTest {
         int alone = 0;
         for (int seed = 0; seed < 30; seed++) {
             Random random = new Random(seed);
-            List<Loan> loans = draw(random).stream()
-                    .map(loan -> inPeriod(loan, random))
-                    .toList();
+            List<Loan> loans =
+                    draw(random).stream().map(loan -> inPeriod(loan, random)).toList();
             Map<DataVersion, Integer> months = new HashMap<>();
             Set<BitSet> served = new LinkedHashSet<>();
             try (RollingSite site = new RollingSite(new Disks(root.resolve("site" + seed)), THRESHOLD)) {
-                site.yearCuts = IntStream.rangeClosed(1, MONTHS + 2).mapToObj(cut -> (double) cut).toList();
+                site.yearCuts = IntStream.rangeClosed(1, MONTHS + 2)
+                        .mapToObj(cut -> (double) cut)
+                        .toList();
                 site.start(bookIn(0, loans));
                 for (int month = 0; month < MONTHS; month++) {
                     site.publish(bookIn(month, loans));
@@ -90,7 +91,9 @@ class DrawnHistoriesTest {
                     }
                 }
             }
-            assertThat(isolatesFew(List.copyOf(served), loans.size())).as("seed %d", seed).isFalse();
+            assertThat(isolatesFew(List.copyOf(served), loans.size()))
+                    .as("seed %d", seed)
+                    .isFalse();
         }
         assertThat(alone).isGreaterThan(60);
     }

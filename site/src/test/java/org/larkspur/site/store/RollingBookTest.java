@@ -198,7 +198,11 @@ class RollingBookTest {
         book.remove(5L);
         add(1000);
         assertThat(site.publish(book, ERASE, 1)).contains("whole book: serving", "by year: closed");
-        assertThat(site.store.freshnessOf(site.store.current().version()).get(Disks.LOANS).closed()).containsExactly("year");
+        assertThat(site.store
+                        .freshnessOf(site.store.current().version())
+                        .get(Disks.LOANS)
+                        .closed())
+                .containsExactly("year");
         for (long month = 1; month <= 3; month++) {
             assertThat(site.state()).contains("by year: closed");
             book.headMap(100 + 100 * month).tailMap(100L).clear();
@@ -212,7 +216,9 @@ class RollingBookTest {
     }
 
     @Test
-    @KnownIssue(value = "K76: an erasure takes the cover of all loans that left, and each segment's older rows", symptom = "by year: closed")
+    @KnownIssue(
+            value = "K76: an erasure takes the cover of all loans that left, and each segment's older rows",
+            symptom = "by year: closed")
     void anErasureAmongAnOrdinaryMonthsChangesClosesNothing() throws IOException {
         site.start(book);
         book.headMap(500L).clear();

@@ -70,7 +70,8 @@ final class RollingSite implements AutoCloseable, Declarations {
 
     @Override
     public Optional<List<Double>> cutsOf(DatasetName dataset, String column) {
-        return Optional.of(column.equals("year") ? yearCuts : List.of(1.0)).filter(_ -> column.equals("year") || column.equals("sex"));
+        return Optional.of(column.equals("year") ? yearCuts : List.of(1.0))
+                .filter(_ -> column.equals("year") || column.equals("sex"));
     }
 
     @Override
@@ -105,7 +106,10 @@ final class RollingSite implements AutoCloseable, Declarations {
 
     /** The one that a job with a cohort on these columns would pin. */
     Snapshot versionFor(String... declared) {
-        Set<Demand> views = Stream.of(declared).map(name -> "loans." + name).map(Demand::allOf).collect(Collectors.toSet());
+        Set<Demand> views = Stream.of(declared)
+                .map(name -> "loans." + name)
+                .map(Demand::allOf)
+                .collect(Collectors.toSet());
         try (Pin pin = store.pinAnswering(_ -> views, Set.of(Disks.LOANS))) {
             return pin.snapshot();
         }
