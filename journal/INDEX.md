@@ -415,6 +415,9 @@
 - [7401](7401-one-rule-for-two-columns-bins.md) One rule for two columns' bins
 - [7402](7402-a-shape-is-judged-once.md) A sum's shape is judged once
 - [7900](7900-probing-the-new-rules.md) Probing the rules for versions, products and cut-offs *(record)*
+- [8000](8000-an-outcome-in-a-scores-bands.md) 8000: An outcome is counted in a score's bands, and a refused sum is estimated
+- [8001](8001-rare-levels-have-one-host.md) 8001: Rare levels join one fixed common level
+- [8002](8002-K73-J9-changed-defaults-and-a-partner.md) 8002: The secret count knows a version's new loans, but not its other changes *(record)*
 
 ## The library and the Python client (`library`)
 
@@ -965,6 +968,7 @@
 - [3902](3902-M11-doctor-passed-checks-that-it-had-not-made.md) M11: `doctor` passed checks that it had not made
 - [3907](3907-M13-an-upgrade-step-left-a-revoked-key-in.md) M13: An upgrade step left a revoked key in
 - [4254](4254-M24-doctor-passed-beside-a-refused-leader.md) M24: `doctor` passed at the followers of a leader that served nothing
+- [8802](8802-an-old-client-on-new-sites.md) The client and policy of 0.3.0, on a new cluster *(record)*
 
 ## Tests and reviews (`testing`)
 
@@ -1042,3 +1046,4 @@
 - [7965](7965-internals-in-plain-words.md) The pages on internals and fault tests, in plain words *(record)*
 - [7966](7966-a-first-reading-of-the-manual.md) 7966: A first reading of the manual, by a modeller and a data owner *(record)*
 - [7967](7967-what-the-shorter-manual-lost.md) 7967: What the shorter manual lost *(record)*
+- [8801](8801-the-quick-tests.md) The quick tests
