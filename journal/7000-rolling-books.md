@@ -90,6 +90,8 @@ The comparison and the classes run on one thread, at about 3 µs a row. An appen
 
 ## What stays open
 
+[8100](8100-a-version-serves-some-cuts.md) has since mended the second, third and last of these.
+
 - **A validation can still be lost.** The bands of a score need 50 changed events each, and a book moves on with 50 to 105 in all. A small lender is then left one band, and `validate` and `cutoffs` are refused.
 - Quarterly segments hardly ever advance, since each past quarter needs 50 changed defaults.
 - A view waits for good once a part is nearly repaid, or has stopped changing after it once did. The owner must merge its cuts.

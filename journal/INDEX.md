@@ -700,6 +700,7 @@
 - [3905](3905-T37-a-hung-archive-kept-an-upgraded-site-down.md) T37: A hung archive kept an upgraded site down
 - [3906](3906-T38-a-flipped-digit-in-the-served-ranges.md) T38: A flipped digit in the served ranges refused every masked product
 - [7000](7000-rolling-books.md) A version serves once it has cover, and each view has its own
+- [8100](8100-a-version-serves-some-cuts.md) A version serves some of a view's cuts
 
 ## Spark workers (`workers`)
 

@@ -1,9 +1,11 @@
 """A fitted model's drift and performance, segment by segment. `monitor` is its method."""
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from datetime import date
 from functools import partial
+from itertools import product
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -16,6 +18,7 @@ from ._segments import Segment, in_each, segments_of
 from ._selection import Variable
 from ._snapshot import Snapshot, restarting
 from ._spread import Spread
+from .freshness import ALL
 from .job import Result
 from .summaries import rows_of
 
@@ -93,7 +96,16 @@ def _monitored(
         if lines[segment].get("default_rate") in (0, 1):
             lines[segment]["reason auc"] = "auc: the segment has only one class"
     add({Call(snapshot, X, own.where): (own, "auc", partial(_ranking, model, y)) for own in ranked if "reason auc" not in lines[own]})
+    _note_older(lines.values(), {held.site: held.as_of.get(ALL) for held in snapshot.catalog[X].federation_map})
     return _frame(lines, list(drift.variables))
+
+
+def _note_older(lines: Iterable[Figures], of_book: Mapping[str, date | None]) -> None:
+    """A month that has waited since it was lent shows no defaults, and must not pass for a good one."""
+    for line, name in product(lines, ["rows", "default_rate"]):
+        dates = line.get(f"dates {name}") or {}
+        if older := [day for site, day in dates.items() if day and day < (of_book.get(site) or day)]:
+            line[f"reason date of {name}"] = f"{name}: some lender's rows are as of {min(older)}"
 
 
 def _rates(model: "LinearModel", y: str, call: Call) -> Figures:

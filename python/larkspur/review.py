@@ -58,13 +58,24 @@ def cutoffs(
     wanted = None if at is None else _probabilities(at)
     snapshot = model._snapshot()
 
-    def curve_of(call: Call) -> _Curve:
+    def curve_of(call: Call) -> _Curve | None:
         call.require_number("exposure", exposure)
         args = {"measure": "bands", "bins": FINEST, "exposure": call.column("exposure", exposure)}
-        return _Curve.of(model._measure(call, y, args), exposure)
+        try:
+            return _Curve.of(model._measure(call, y, args), exposure)
+        except errors.ScriptError:
+            # A month that has only just been lent has no defaults.
+            if by and unpacked(model._measure(call, y, {"measure": "means"})["means"])[0, 0] in (0, 1):
+                return None
+            raise
 
     segments = segments_of(snapshot, X, by, where) if by else [Segment("all", where)]
-    curves = in_each([Call(snapshot, X, segment.where) for segment in segments], curve_of)
+    found = dict(zip(segments, in_each([Call(snapshot, X, segment.where) for segment in segments], curve_of), strict=True))
+    segments, curves = [segment for segment in found if found[segment]], [curve for curve in found.values() if curve]
+    if not curves:
+        raise ValueError(f"no segment of '{by}' has both classes of '{y}'")
+    if of_one_class := [segment.label for segment in found if not found[segment]]:
+        _arguments.warn(f"left out the segments that have only one class of '{y}': {', '.join(of_one_class)}")
     lines = [
         ({"segment": segment.label} if by else {}) | {"wanted": one} | curve.line_at(_edge_for(one, curve, curves))
         for segment, curve in zip(segments, curves, strict=True)

@@ -9,6 +9,7 @@ import larkspur
 import numpy as np
 import pandas as pd
 import pytest
+from sklearn import metrics
 
 from ...harness.cluster import running_cluster
 from ..privacy.approvals import admitting_only, approve_all
@@ -59,7 +60,7 @@ def test_each_new_month_is_monitored_at_once(cluster, models, tmp_path, day):
     for name, period in ("months", "MS"), ("quarters", "QS"):
         model = models[name]
         found = model.monitor(name, "bad", baseline=BASELINE, by="issued", where=NEW)
-        print(found.to_string(), found.attrs["dates"])
+        print(found.to_string())
         dates, starts = found.attrs["dates"], pd.date_range("2025-01-01", day, freq=period)
         assert list(found.index) == [str(start.date()) for start in starts]
         assert dates[found.index[-1], "rows"] == dates[found.index[-1], "psi"] == dict.fromkeys(LENDERS, day)
@@ -67,10 +68,11 @@ def test_each_new_month_is_monitored_at_once(cluster, models, tmp_path, day):
             where = f'issued >= "{label}" and issued < "{(start + starts.freq).date()}"'
             assert line.rows == len(BOOK.pooled(dates[label, "rows"]).query(where))
             assert line.default_rate == pytest.approx(BOOK.pooled(dates[label, "default_rate"]).query(where).bad.mean(), rel=1e-9)
+            assert ("default_rate: some lender's rows are as of" in line.reason) == (min(dates[label, "default_rate"].values()) < day)
             for figure, values_of in {
                 "psi": lambda rows, model=model: pd.Series(model.predict_proba(rows)[:, 1]),
                 "psi rate": lambda rows: rows.rate,
-                "psi home": lambda rows: rows.home,
+                "psi home": lambda rows: rows.home.replace("none", "(other)"),
             }.items():
                 table = found.attrs["tables"][label, figure]
                 assert_counts(table, "actual", dates[label, figure], where, values_of)
@@ -83,6 +85,16 @@ def test_every_cohort_still_has_a_default_rate(models, name, where):
     found = models[name].client.means(name, ["bad"], where=where)
     dates = {lender: pd.Timestamp(day).date() for lender, day in found.attrs["as_of"].items()}
     assert found.bad.item() == pytest.approx(BOOK.pooled(dates).query(where).bad.mean(), rel=1e-9)
+
+
+def test_a_model_is_still_fitted_and_reviewed_on_the_baseline(models):
+    refit = larkspur.LogisticRegression(encoding="woe", client=models["months"].client)
+    found = refit.fit("months", "bad", ["rate", "home"], where=BASELINE).validate("months", "bad", where=BASELINE)
+    rows = BOOK.pooled(found.as_of).query(BASELINE)
+    assert found.auc_bounds[0] <= metrics.roc_auc_score(rows.bad, refit.predict_proba(rows)[:, 1]) <= found.auc_bounds[1]
+    with pytest.warns(UserWarning, match="only one class of 'bad': 2025-01-01"):
+        cutoffs = refit.cutoffs("months", "bad", by="issued")
+    assert list(cutoffs.segment.unique()) == ["before 2024-07-01", "2024-07-01", "2024-10-01"]
 
 
 def test_the_newest_period_is_compared_with_a_baseline_that_waits(models):

@@ -231,7 +231,7 @@ final class BookChange {
             boolean keepsList = step.turnover.kind() == Kind.APPEND || step.turnover.kind() == Kind.NONE;
             covers.put(
                     own.name(),
-                    coversSince(step.from).stream()
+                    coversSince(step.from, _ -> true).stream()
                             .map(cover -> keepsList ? cover : cover.withUntouched(untouched))
                             .toList());
             if (choice.isPresent()) {
@@ -283,22 +283,24 @@ final class BookChange {
                         .flatMap(cuts -> choice.untouchedAmong(cuts).stream())
                         .distinct()
                         .toList();
+                ServedCuts cuts = comparison.cuts();
+                BitSet alone = choice.aloneAmong(cuts.summed().isEmpty() ? cuts.counted() : cuts.summed());
                 covers.put(
                         Covers.comparisonOf(own.name(), number++),
-                        coversSince(comparison.version()).stream()
+                        coversSince(comparison.version(), alone::get).stream()
                                 .map(cover -> cover.withUntouched(untouched).with(comparison.cuts()))
                                 .toList());
             }
             return number;
         }
 
-        private List<Cover> coversSince(Publication from) throws IOException {
+        private List<Cover> coversSince(Publication from, IntPredicate alone) throws IOException {
             Step step = stepSince(from);
-            return step == whole
-                            && (whole.turnover.kind() == Kind.REWRITE
-                                    || recordIn(from).equals(Changes.WHOLE))
-                    ? covers.get(Changes.WHOLE)
-                    : coversOf(recordIn(from), step);
+            List<RowSample.Row> left = step.turnover.left(view, alone);
+            boolean isAsWhole = step == whole
+                    && left.size() == whole.turnover.left().size()
+                    && (whole.turnover.kind() == Kind.REWRITE || recordIn(from).equals(Changes.WHOLE));
+            return isAsWhole ? covers.get(Changes.WHOLE) : coversOf(recordIn(from), step, left);
         }
     }
 
@@ -351,10 +353,14 @@ final class BookChange {
     }
 
     private List<Cover> coversOf(String view, Step step) throws IOException {
+        return coversOf(view, step, step.turnover.left());
+    }
+
+    private List<Cover> coversOf(String view, Step step, List<RowSample.Row> left) throws IOException {
         List<Cover> covers = new ArrayList<>();
         if (step.turnover.kind() == Kind.REWRITE || step.turnover.kind() == Kind.ALL_NEW) {
             List<Map<Copies, String>> copies = keepsClasses
-                    ? site.side().copiesOf(step.turnover, step.before, groups, erases)
+                    ? site.side().copiesOf(step.turnover, left, step.before, groups, erases)
                     : SideTables.noneFor(groups);
             String history = rewriteIn(step).text();
             copies.forEach(own -> covers.add(new Cover(history, own, "")));
@@ -364,8 +370,9 @@ final class BookChange {
         List<Cover> earlier = old.stream().map(part -> part.coverOf(view)).toList();
         List<Map<Copies, String>> copies = site.side().carried(earlier, groups, erases);
         boolean ofFlags = step.turnover.kind() == Kind.FLAGS;
-        List<Map<Copies, String>> later =
-                ofFlags ? site.side().copiesOf(step.turnover, step.before, groups, erases) : SideTables.noneFor(groups);
+        List<Map<Copies, String>> later = ofFlags
+                ? site.side().copiesOf(step.turnover, left, step.before, groups, erases)
+                : SideTables.noneFor(groups);
         Map<String, Long> matured =
                 maturedAloneIn(view, step).stream().collect(Collectors.toMap(flag -> flag, _ -> step.before.rows()));
         for (int at = 0; at < old.size(); at++) {

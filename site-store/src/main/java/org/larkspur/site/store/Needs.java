@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -21,22 +22,23 @@ record Needs(BookGroups groups, int threshold, int leastPart, int bins, boolean 
      * One view's rows by part and kind, in a new version.
      *
      * @param changed since an earlier one
+     * @param changedAlone the same, for a part that is pooled with no other: see {@link Turnover#left(int, IntPredicate)}
      * @param arrived by part alone
      */
-    record Counts(Turnover.Kind kind, long[][] totals, long[][] changed, long[] arrived) {
+    record Counts(Turnover.Kind kind, long[][] totals, long[][] changed, long[][] changedAlone, long[] arrived) {
         /** @param runs for each part, the one that takes its rows */
-        Counts pooled(int[] runs) {
-            int kinds = totals[0].length;
-            Counts pooled =
-                    new Counts(kind, new long[runs.length][kinds], new long[runs.length][kinds], new long[runs.length]);
+        Counts pooled(int[] runs, BitSet alone) {
+            long[][] all = new long[runs.length][totals[0].length];
+            long[][] moved = new long[runs.length][totals[0].length];
+            long[] come = new long[runs.length];
             for (int part = 0; part < runs.length; part++) {
-                pooled.arrived[runs[part]] += arrived[part];
-                for (int at = 0; at < kinds; at++) {
-                    pooled.totals[runs[part]][at] += totals[part][at];
-                    pooled.changed[runs[part]][at] += changed[part][at];
+                come[runs[part]] += arrived[part];
+                for (int at = 0; at < totals[part].length; at++) {
+                    all[runs[part]][at] += totals[part][at];
+                    moved[runs[part]][at] += (alone.get(part) ? changedAlone : changed)[part][at];
                 }
             }
-            return pooled;
+            return new Counts(kind, all, moved, moved, come);
         }
     }
 
@@ -47,8 +49,19 @@ record Needs(BookGroups groups, int threshold, int leastPart, int bins, boolean 
     record Scope(boolean onlyRows, boolean needsBins) {}
 
     Counts countsIn(int view, Turnover turnover, boolean countsDepartures) {
+        long[] arrived = new long[groups.views().get(view).parts()];
+        turnover.arrived().forEach(row -> arrived[row.parts()[view]]++);
+        return new Counts(
+                turnover.kind(),
+                turnover.totals()[view],
+                changedIn(view, turnover, countsDepartures ? turnover.left() : List.of()),
+                changedIn(view, turnover, countsDepartures ? turnover.left(view, _ -> view > 0) : List.of()),
+                arrived);
+    }
+
+    private long[][] changedIn(int view, Turnover turnover, List<RowSample.Row> left) {
         long[][][] changed = groups.newCounts();
-        Stream.of(turnover.arrived(), turnover.matured(), countsDepartures ? turnover.left() : List.<RowSample.Row>of())
+        Stream.of(turnover.arrived(), turnover.matured(), left)
                 .flatMap(List::stream)
                 .forEach(row -> RowSample.count(row, changed));
         for (RowSample.Row row :
@@ -59,9 +72,7 @@ record Needs(BookGroups groups, int threshold, int leastPart, int bins, boolean 
                     .forEach(flag ->
                             changed[view][row.parts()[view]][BookGroups.kindOf(flag, row.flagsBefore()[flag])]++);
         }
-        long[] arrived = new long[changed[view].length];
-        turnover.arrived().forEach(row -> arrived[row.parts()[view]]++);
-        return new Counts(turnover.kind(), turnover.totals()[view], changed[view], arrived);
+        return changed[view];
     }
 
     /**
@@ -82,7 +93,7 @@ record Needs(BookGroups groups, int threshold, int leastPart, int bins, boolean 
         for (int part = 0; part < counts.totals.length; part++) {
             long[] totals = counts.totals[part];
             for (int kind = 0; kind < (scope.onlyRows ? 1 : totals.length); kind++) {
-                long has = counts.changed[part][kind];
+                long has = counts.changedAlone[part][kind];
                 boolean stays = (isAppend ? has : totals[kind]) == 0
                         || untouched.test(part)
                         || (ofFlags && partsStay && (kind == BookGroups.ANY || !alone.test(BookGroups.flagOf(kind))));

@@ -143,10 +143,11 @@ final class SegmentChoice {
         for (boolean onlyCounts : new boolean[] {false, true}) {
             Map<Earlier, BitSet> shared = sharedWithEarlier(borders, onlyCounts);
             for (Earlier version : earlier.stream().filter(shared::containsKey).toList()) {
-                int[] runs = runsOf(cutsAt(shared.get(version)));
+                List<Double> cuts = cutsAt(shared.get(version));
+                int[] runs = runsOf(cuts);
                 if (!history.suffice(
                         version.version,
-                        countsSince(version.version).pooled(runs),
+                        countsSince(version.version).pooled(runs, aloneAmong(cuts)),
                         run -> isUntouched(run, runs),
                         new Needs.Scope(onlyCounts, needsBins))) {
                     return false;
@@ -230,9 +231,9 @@ final class SegmentChoice {
     /** The segments with rows that are pooled with no other. */
     BitSet aloneAmong(List<Double> cuts) {
         int[] runs = runsOf(cuts);
-        return held.stream()
-                .filter(part -> held.stream().noneMatch(other -> other != part && runs[other] == runs[part]))
-                .collect(BitSet::new, BitSet::set, BitSet::or);
+        int[] sizes = new int[runs.length];
+        held.stream().forEach(part -> sizes[runs[part]]++);
+        return held.stream().filter(part -> sizes[runs[part]] == 1).collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
     /** The parts between these cuts in which no row has ever changed, as {@link Covers.Cover#untouched} has them. */

@@ -39,11 +39,11 @@ record SideTables(TableDirectory directory, TableImporter importer) {
     }
 
     /** For each of the new book's datasets. */
-    List<Map<Copies, String>> copiesOf(Turnover turnover, BookTable before, BookGroups groups, boolean erases)
-            throws IOException {
+    List<Map<Copies, String>> copiesOf(
+            Turnover turnover, List<Row> left, BookTable before, BookGroups groups, boolean erases) throws IOException {
         List<Map<Copies, String>> copies = noneFor(groups);
-        if (!erases && !turnover.left().isEmpty()) {
-            copy(Copies.LEFT, before, sampled(turnover.left(), false), groups, copies);
+        if (!erases && !left.isEmpty()) {
+            copy(Copies.LEFT, before, sampled(left, false), groups, copies);
         }
         if (!turnover.matured().isEmpty()) {
             boolean areAlone = turnover.kind() == Turnover.Kind.FLAGS;

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,6 +49,10 @@ final class Turnover {
     private final RowSample matured;
     private final long[][][] totals;
     private final BitSet[] touchedParts;
+    private final RowHistory earlier;
+    /** For each view, the parts that had a row which did not come with the earlier version's last change. */
+    private final BitSet[] olderParts;
+
     private final BitSet changedFlags = new BitSet();
     private boolean keepsAllButFlags;
     private boolean keepsOldRows;
@@ -85,9 +90,11 @@ final class Turnover {
         this.matured = new RowSample(groups, threshold);
         this.totals = groups.newCounts();
         this.touchedParts = Stream.generate(BitSet::new).limit(totals.length).toArray(BitSet[]::new);
+        this.olderParts = Stream.generate(BitSet::new).limit(totals.length).toArray(BitSet[]::new);
+        this.earlier = earlier;
         this.keepsOldRows = wasServed;
         this.keepsAllButFlags = wasServed;
-        walk((old, fresh, differing) -> note(old, fresh, differing, earlier, wasServed));
+        walk((old, fresh, differing) -> note(old, fresh, differing, wasServed));
         if (!keepsOldRows && (!keepsAllButFlags || !after.hasKeys()) && canTellRowsApart()) {
             cancelCopies();
         }
@@ -118,9 +125,20 @@ final class Turnover {
         return arrived.rows();
     }
 
-    /** By their places in the earlier version. */
+    /**
+     * By their places in the earlier version. One that had only just come is left out, since the version before that lacks it too.
+     *
+     * @param alone the view's parts that are judged by themselves. If all of one had just come, that version has no sum of it
+     */
+    List<Row> left(int view, IntPredicate alone) {
+        return left.rows().stream()
+                .filter(row -> !earlier.isAmongNewest(row.position())
+                        || (alone.test(row.parts()[view]) && !olderParts[view].get(row.parts()[view])))
+                .toList();
+    }
+
     List<Row> left() {
-        return left.rows();
+        return left(0, _ -> false);
     }
 
     /** By their places in the later version. */
@@ -161,7 +179,7 @@ final class Turnover {
         return differing;
     }
 
-    private void note(BookTable.Rows old, BookTable.Rows fresh, int differing, RowHistory earlier, boolean wasServed) {
+    private void note(BookTable.Rows old, BookTable.Rows fresh, int differing, boolean wasServed) {
         keepsOldRows &= differing == 0;
         goneRows += old != null && (fresh == null || isAnotherRow(differing)) ? 1 : 0;
         comeRows += fresh != null && (old == null || isAnotherRow(differing)) ? 1 : 0;
@@ -173,9 +191,14 @@ final class Turnover {
                     .forEach(row -> IntStream.range(0, totals.length)
                             .forEach(view -> touchedParts[view].set(groups.partOf(view, row))));
         }
+        if (old != null && !isPrefix && !earlier.isAmongNewest(old.position())) {
+            for (int view = 1; view < totals.length; view++) {
+                olderParts[view].set(groups.partOf(view, old));
+            }
+        }
         if (fresh == null) {
-            // The version before the last lacks them too, in all or among their flag's rows.
-            if (!earlier.isAmongNewest(old.position()) && !hadMatured.test(old.key()) && old.fits()) {
+            // The version before the last lacks them too among their flag's rows.
+            if (!hadMatured.test(old.key()) && old.fits()) {
                 left.add(rowOf(old, null));
             }
             return;
@@ -266,9 +289,9 @@ final class Turnover {
         Map<Long, Long> gone = new HashMap<>();
         Map<Long, Long> come = new HashMap<>();
         Stream.concat(arrived().stream(), matured().stream()).forEach(row -> gone.put(row.hash(), 0L));
-        left().forEach(row -> come.put(row.hash(), 0L));
+        left.rows().forEach(row -> come.put(row.hash(), 0L));
         Lookalikes.Search amongGone = lookalikes.new Search(arrived(), goneRows);
-        Lookalikes.Search amongCome = lookalikes.new Search(left(), comeRows);
+        Lookalikes.Search amongCome = lookalikes.new Search(left.rows(), comeRows);
         walk((old, fresh, differing) -> {
             if (old != null && (fresh == null || isAnotherRow(differing))) {
                 amongGone.compareWith(old);

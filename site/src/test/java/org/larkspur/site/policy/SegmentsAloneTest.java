@@ -100,7 +100,7 @@ class SegmentsAloneTest {
     /** The same, when every segment has changed enough since the first version, and the whole view moves on. */
     @Test
     void soItDoesWhenTheWholeViewHasWaited() throws IOException {
-        assertThat(roll(1, _ -> true)).contains("by month: still serving");
+        assertThat(roll(0, _ -> true)).contains("by month: still serving");
         book.remove(book.keySet().stream()
                 .filter(key -> book.get(key)[AGE] < 30)
                 .findFirst()
@@ -118,6 +118,9 @@ class SegmentsAloneTest {
 
     private String roll(int month, Predicate<double[]> mayLeave) throws IOException {
         book.values().removeIf(row -> mayLeave.test(row) && random.nextInt(20) == 0);
+        book.values().stream()
+                .filter(row -> row[MONTH] == 0 && mayLeave.test(row) && random.nextInt(200) == 0)
+                .forEach(row -> row[BAD] = 1);
         add(2000, month);
         String report = site.publish(book);
         assertThat(report).contains("whole book: serving");

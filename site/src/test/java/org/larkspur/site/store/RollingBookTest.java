@@ -191,7 +191,7 @@ class RollingBookTest {
         assertThat(site.state()).contains("whole book: serving", "by sex: still serving");
     }
 
-    /** The past year has 20 changed defaults a month, and the rest of the book has many. */
+    /** The past year has 20 changed defaults a month. */
     @Test
     void aViewThatAnErasureHasClosedGathersItsCoverOverSeveralMonths() throws IOException {
         site.start(book);
@@ -206,6 +206,7 @@ class RollingBookTest {
         for (long month = 1; month <= 3; month++) {
             assertThat(site.state()).contains("by year: closed");
             book.headMap(100 + 100 * month).tailMap(100L).clear();
+            book.headMap(2100 + 100 * month).tailMap(2100L).clear();
             add(1000);
             site.publish(book);
             site.store.upkeep(0);
