@@ -2,7 +2,7 @@
 
 Component: store. Status: current.
 
-**The problem (K71).** A view moved to a new version only if every segment had 50 changed defaults. A past quarter of a lender with 80,000 loans has 1 to 6 in two months ([7950](7950-does-honest-work-still-pass.md)), so `monitor` by date never showed a new month.
+**The problem (K71).** A view moved to a new version only if every segment had 50 changed defaults. A past quarter of a lender with 80,000 loans has 1 to 6 in two months ([7950](7950-honest-work-after-the-new-rules.md)), so `monitor` by date never showed a new month.
 
 The new month cannot simply be served. This month's book, less the new loans and last month's book, is the loans that left or defaulted ([7100](7100-an-attack-on-the-rules-for-versions.md)). So the *rest* of the book must have changed enough, in total and in each bin.
 
