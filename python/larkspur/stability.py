@@ -88,8 +88,12 @@ def are_apart(snapshot: Snapshot, dataset: str, expected: str | None, actual: st
     """Whether some site has newer rows of the second cohort than any version that also tells the first apart."""
     if not (snapshot.has_earlier_versions and expected and actual):
         return False
-    alone, both = (counting(Call(snapshot, dataset, where), newest=True) for where in (actual, f"({expected}) or ({actual})"))
-    return alone.versions != both.versions
+    alone = counting(Call(snapshot, dataset, actual), newest=True)
+    try:
+        return counting(Call(snapshot, dataset, f"({expected}) or ({actual})"), newest=True).versions != alone.versions
+    except errors.PolicyDenied:
+        # After an erasure, no version may tell both apart.
+        return True
 
 
 def of_newest(run: Callable[[Mapping[str, Any]], Result], args: Mapping[str, Any], variable: Variable, bins: Bins, apart: bool) -> Stability:

@@ -15,7 +15,6 @@ from sklearn.metrics import roc_auc_score
 
 from ...harness.cluster import running_cluster
 from ...harness.command import larkspur as command
-from ..known.marks import known_issue
 from .books import write
 from .rolling_book import MONTH_ENDS, POLICY, RollingBook
 
