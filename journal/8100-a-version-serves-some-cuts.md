@@ -35,7 +35,7 @@ A job pins the newest version that serves the cuts at which its filter changes i
 |---|---|
 | The cuts that a filter names will do | `monitor` joins `where` to each segment's filter, so every job named an old cut and saw no new rows |
 | A list of bins may follow the finest comparison alone | The count was then refused in a coarser, newer one. Lists now keep the edges that all allow. Counts of an outcome had skipped the whole book beside a view altogether, and no longer do |
-| A month's departures count towards its next version | All its rows were "the newest" of the version that first served it, so none counted. They do now, if the segment is judged alone and had no older row |
+| A month's departures count towards its next version | All its rows were "the newest" of the version that first served it, so none counted. They do now, if the segment is judged alone and had too few older rows for a sum. "None" was not enough, since a few new loans are taken for old ones by chance |
 | Any rule would reopen a view that an erasure had closed | It was compared with the last version only, so it never gathered anything. The erasure's version now stays as its start |
 | `monitor` could show a new month | It failed on a segment without defaults. So did `cutoffs` by date, which now leaves it out |
 

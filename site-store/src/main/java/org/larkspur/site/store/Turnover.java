@@ -50,8 +50,10 @@ final class Turnover {
     private final long[][][] totals;
     private final BitSet[] touchedParts;
     private final RowHistory earlier;
-    /** For each view, the parts that had a row which did not come with the earlier version's last change. */
-    private final BitSet[] olderParts;
+    /** For each view and part, the rows that did not come with the earlier version's last change. */
+    private final long[][] olderRows;
+
+    private final int threshold;
 
     private final BitSet changedFlags = new BitSet();
     private boolean keepsAllButFlags;
@@ -90,7 +92,8 @@ final class Turnover {
         this.matured = new RowSample(groups, threshold);
         this.totals = groups.newCounts();
         this.touchedParts = Stream.generate(BitSet::new).limit(totals.length).toArray(BitSet[]::new);
-        this.olderParts = Stream.generate(BitSet::new).limit(totals.length).toArray(BitSet[]::new);
+        this.olderRows = Stream.of(totals).map(parts -> new long[parts.length]).toArray(long[][]::new);
+ this.threshold = threshold;
         this.earlier = earlier;
         this.keepsOldRows = wasServed;
         this.keepsAllButFlags = wasServed;
@@ -128,12 +131,12 @@ final class Turnover {
     /**
      * By their places in the earlier version. One that had only just come is left out, since the version before that lacks it too.
      *
-     * @param alone the view's parts that are judged by themselves. If all of one had just come, that version has no sum of it
+     * @param alone the view's parts that are judged by themselves. If all but a few of one had just come, that version has no sum of it
      */
     List<Row> left(int view, IntPredicate alone) {
         return left.rows().stream()
                 .filter(row -> !earlier.isAmongNewest(row.position())
-                        || (alone.test(row.parts()[view]) && !olderParts[view].get(row.parts()[view])))
+                        || (alone.test(row.parts()[view]) && olderRows[view][row.parts()[view]] < threshold))
                 .toList();
     }
 
@@ -193,7 +196,7 @@ final class Turnover {
         }
         if (old != null && !isPrefix && !earlier.isAmongNewest(old.position())) {
             for (int view = 1; view < totals.length; view++) {
-                olderParts[view].set(groups.partOf(view, old));
+                olderRows[view][groups.partOf(view, old)]++;
             }
         }
         if (fresh == null) {
