@@ -93,7 +93,7 @@ final class Turnover {
         this.totals = groups.newCounts();
         this.touchedParts = Stream.generate(BitSet::new).limit(totals.length).toArray(BitSet[]::new);
         this.olderRows = Stream.of(totals).map(parts -> new long[parts.length]).toArray(long[][]::new);
- this.threshold = threshold;
+        this.threshold = threshold;
         this.earlier = earlier;
         this.keepsOldRows = wasServed;
         this.keepsAllButFlags = wasServed;
