@@ -47,7 +47,7 @@ A job pins the newest version that serves the cuts at which its filter changes i
 - A site keeps up to one version a month until the whole view moves on, and a publication compares the new rows with each. That was not timed. A lender whose segments all change enough each month keeps one.
 - Segments that move at their own pace make it rarer that all move together, which a join with a filter on that column needs.
 - A month's default rate stays that of its first version until 50 of its defaults have changed. `reason` says so.
-- Cover is a lower bound. Where only one segment's loans default, the proof finds only the last month's.
+- Cover is a lower bound. It finds a segment's defaults of earlier months only beside others that have since been in the same groups. With 20 a month for three months it found 19, since the old loans had moved on alone meanwhile. So a small month can wait much longer than its count suggests.
 
 ## Erasure
 

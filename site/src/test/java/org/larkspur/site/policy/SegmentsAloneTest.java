@@ -67,11 +67,11 @@ class SegmentsAloneTest {
     void anOlderSegmentMovesOnByItselfOnceItsOwnRowsHaveChanged() throws IOException {
         roll(2, _ -> true);
         double first = amountIn(2);
-        for (int month = 0; month < 3; month++) {
+        for (int defaults : new int[] {10, 10, 70}) {
             assertThat(total(2)).isEqualTo(first);
             book.values().stream()
                     .filter(row -> row[MONTH] == 2 && row[BAD] == 0)
-                    .limit(20)
+                    .limit(defaults)
                     .forEach(row -> row[BAD] = 1);
             book.values().removeIf(row -> row[MONTH] == 2 && row[BAD] == 0 && random.nextInt(12) == 0);
             roll(3, _ -> true);
