@@ -12,8 +12,8 @@ import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.site.memory.KeptValues;
-import org.larkspur.site.store.Demand;
 import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.WantedView;
 
 /** The script of one attempt, and what the policy last made of it. */
 public final class JobScript {
@@ -80,12 +80,12 @@ public final class JobScript {
      *
      * @param joins whether it reads a dataset that the site does not hold
      */
-    public Set<Demand> demandsIn(Snapshot snapshot, Approvals approvals, boolean joins) {
+    public Set<WantedView> demandsIn(Snapshot snapshot, Approvals approvals, boolean joins) {
         Screen own = approvals.screen(subject, call, snapshot.holdings());
         Segments segments = approvals.segmentsOf(snapshot.holdings());
         Parts tested = own.conjunctions().stream().map(segments::testedBy).reduce(Parts.ONE, Parts::and);
         return tested.starts().entrySet().stream()
-                .map(column -> new Demand(
+                .map(column -> new WantedView(
                         ServedParts.viewBy(column.getKey(), snapshot),
                         Optional.of(column.getValue()).filter(_ -> !joins),
                         own.onlyCounts()))

@@ -232,7 +232,7 @@ public final class SiteStore implements AutoCloseable {
      *
      * @param views is asked only if any view waits
      */
-    public Pin pinAnswering(Function<Snapshot, Set<Demand>> views, Set<DatasetName> datasets) {
+    public Pin pinAnswering(Function<Snapshot, Set<WantedView>> views, Set<DatasetName> datasets) {
         Pin current = pinCurrent();
         List<Publication> held = versions.publications();
         if (held.getLast().waitingViews().isEmpty()) {

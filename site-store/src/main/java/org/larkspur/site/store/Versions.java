@@ -93,10 +93,10 @@ final class Versions {
 
     /** The newest that serves every segment of a view. */
     static Optional<Publication> answering(List<Publication> held, String view) {
-        return answering(held, Set.of(Demand.allOf(view)));
+        return answering(held, Set.of(WantedView.allOf(view)));
     }
 
-    static Optional<Publication> answering(List<Publication> held, Set<Demand> demands) {
+    static Optional<Publication> answering(List<Publication> held, Set<WantedView> demands) {
         return held.reversed().stream()
                 .filter(version -> demands.stream().allMatch(demand -> demand.isMetBy(version)))
                 .findFirst();

@@ -29,7 +29,6 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.store.Declarations;
-import org.larkspur.site.store.Demand;
 import org.larkspur.site.store.DroppedRows;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.PublishRequest;
@@ -37,6 +36,7 @@ import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.StoreSettings;
+import org.larkspur.site.store.WantedView;
 
 /** A store, its gate and the part rule, under a policy that needs approvals. The scripts' own screens are left out. */
 final class GuardedSite implements AutoCloseable {
@@ -135,9 +135,9 @@ final class GuardedSite implements AutoCloseable {
 
     /** The one that a job with a cohort on these columns would pin. */
     Snapshot versionFor(String... declared) {
-        Set<Demand> views = Stream.of(declared)
+        Set<WantedView> views = Stream.of(declared)
                 .map(name -> LOANS + "." + name)
-                .map(Demand::allOf)
+                .map(WantedView::allOf)
                 .collect(Collectors.toSet());
         try (Pin pin = store.pinAnswering(_ -> views, Set.of(LOANS))) {
             return pin.snapshot();
@@ -146,7 +146,7 @@ final class GuardedSite implements AutoCloseable {
 
     /** The one that a job would pin whose cohort tests these cuts. */
     Snapshot versionAt(String column, Double... cuts) {
-        Set<Demand> demands = Set.of(new Demand(LOANS + "." + column, Optional.of(List.of(cuts)), false));
+        Set<WantedView> demands = Set.of(new WantedView(LOANS + "." + column, Optional.of(List.of(cuts)), false));
         try (Pin pin = store.pinAnswering(_ -> demands, Set.of(LOANS))) {
             return pin.snapshot();
         }

@@ -106,9 +106,9 @@ final class RollingSite implements AutoCloseable, Declarations {
 
     /** The one that a job with a cohort on these columns would pin. */
     Snapshot versionFor(String... declared) {
-        Set<Demand> views = Stream.of(declared)
+        Set<WantedView> views = Stream.of(declared)
                 .map(name -> "loans." + name)
-                .map(Demand::allOf)
+                .map(WantedView::allOf)
                 .collect(Collectors.toSet());
         try (Pin pin = store.pinAnswering(_ -> views, Set.of(Disks.LOANS))) {
             return pin.snapshot();
@@ -117,7 +117,7 @@ final class RollingSite implements AutoCloseable, Declarations {
 
     /** The one that a job would pin whose cohort tests these cuts of the year. */
     Snapshot versionAt(Double... cuts) {
-        Set<Demand> demands = Set.of(new Demand("loans.year", Optional.of(List.of(cuts)), false));
+        Set<WantedView> demands = Set.of(new WantedView("loans.year", Optional.of(List.of(cuts)), false));
         try (Pin pin = store.pinAnswering(_ -> demands, Set.of(Disks.LOANS))) {
             return pin.snapshot();
         }

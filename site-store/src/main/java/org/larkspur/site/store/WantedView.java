@@ -9,9 +9,9 @@ import java.util.Optional;
  * @param cuts those that its cohorts test, or empty if it needs every segment
  * @param onlyCounts see {@link ServedCuts#counted}
  */
-public record Demand(String view, Optional<List<Double>> cuts, boolean onlyCounts) {
-    public static Demand allOf(String view) {
-        return new Demand(view, Optional.empty(), false);
+public record WantedView(String view, Optional<List<Double>> cuts, boolean onlyCounts) {
+    public static WantedView allOf(String view) {
+        return new WantedView(view, Optional.empty(), false);
     }
 
     boolean isMetBy(Publication version) {
