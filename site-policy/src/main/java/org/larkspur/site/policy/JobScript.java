@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.approval.Subject;
@@ -12,6 +13,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.store.WantedView;
 
 /** The script of one attempt, and what the policy last made of it. */
 public final class JobScript {
@@ -73,14 +75,21 @@ public final class JobScript {
         return screen;
     }
 
-    /** The views that its arguments cut the rows by. Only a procedure's are known before its first step. */
-    public Set<String> viewsIn(Snapshot snapshot, Approvals approvals) {
+    /**
+     * What it needs of the views that its cohorts cut the rows by.
+     *
+     * @param joins whether it reads a dataset that the site does not hold
+     */
+    public Set<WantedView> demandsIn(Snapshot snapshot, Approvals approvals, boolean joins) {
+        Screen own = approvals.screen(subject, call, snapshot.holdings());
         Segments segments = approvals.segmentsOf(snapshot.holdings());
-        return Divisions.viewsOf(
-                approvals.screen(subject, call, snapshot.holdings()).conditions().orElse(Set.of()).stream()
-                        .flatMap(condition -> segments.cutBy(condition).stream())
-                        .reduce(Parts.ONE, Parts::and),
-                snapshot);
+        Parts tested = own.conjunctions().stream().map(segments::testedBy).reduce(Parts.ONE, Parts::and);
+        return tested.starts().entrySet().stream()
+                .map(column -> new WantedView(
+                        ServedParts.viewBy(column.getKey(), snapshot),
+                        Optional.of(column.getValue()).filter(_ -> !joins),
+                        own.onlyCounts()))
+                .collect(Collectors.toSet());
     }
 
     /** The sums that the site must take for itself in this step. */

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Freshness;
@@ -48,7 +47,7 @@ record ViewState(DatasetName dataset, String column, Optional<Publication> versi
                         states.add(new ViewState(
                                 part.dataset(),
                                 column.name(),
-                                Versions.answering(held, Set.of(view))
+                                Versions.answering(held, view)
                                         .filter(version -> version.part(part.dataset())
                                                 .filter(own -> !own.isClosed())
                                                 .isPresent()),
@@ -67,7 +66,16 @@ record ViewState(DatasetName dataset, String column, Optional<Publication> versi
             state.date().ifPresent(day -> own.putIfAbsent(state.column, day));
         }
         Map<DatasetName, Freshness> all = new TreeMap<>();
-        dates.forEach((dataset, own) -> all.put(dataset, new Freshness(own, earlier)));
+        dates.forEach((dataset, own) -> all.put(
+                dataset,
+                new Freshness(
+                        own,
+                        earlier,
+                        states.stream()
+                                .filter(state -> state.dataset.equals(dataset) && state.version.isEmpty())
+                                .map(ViewState::column)
+                                .distinct()
+                                .toList())));
         return all;
     }
 
