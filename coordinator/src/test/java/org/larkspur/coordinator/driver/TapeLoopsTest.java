@@ -57,6 +57,25 @@ class TapeLoopsTest {
         assertThat(RelativeError.of(scripts.pooled(script), result)).isLessThan(1e-9);
     }
 
+    /** Each score is zero in a row of zeros, and in the second case in all rows. */
+    @ParameterizedTest
+    @CsvSource({"36, true", "18, false"})
+    void aScoreNeedsTheSitesOnlyIfItCancelsInTheirRows(int distinct, boolean staysAtTheCentre)
+            throws InterruptedException {
+        Matrix loans = loans();
+        consortium.atLenders("wide", table(36, (row, col) -> loans.get(row, GAPPED + col % distinct)));
+
+        scripts.run("""
+                X = read('wide') - 700; B = 0
+                for (i in 1:40) {
+                  half = sin(seq(1, 18) ^ 2 * i) + 1e-30 * sum(B)
+                  B = B + half[1, 1] + t(X) %*% (X %*% rbind(half, -half)) / n * 1e-6
+                }
+                """);
+
+        assertThat(consortium.roundTrips < FEW_ROUND_TRIPS).isEqualTo(staysAtTheCentre);
+    }
+
     @Test
     void soDoThoseThatGoOnAfterTheyHaveConverged() throws InterruptedException {
         assertStaysAtTheCentreFor(12);

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.kernels.dense.RowCombination;
@@ -271,7 +272,22 @@ public final class GramTable {
 
     /** Whether a line's terms cancel in a typical row. The script has rounded each, and no table knows those errors. */
     boolean exposesRounding(LinearColumn[] first, LinearColumn[] second) {
-        return onTheLeft.of(first).cancels() || onTheRight.of(second).cancels();
+        return someCancels(onTheLeft.of(first)) || someCancels(onTheRight.of(second));
+    }
+
+    private boolean someCancels(PlacedLines lines) {
+        return lines.cancelling().anyMatch(i -> !cancelsByChance(lines, i));
+    }
+
+    /** Of a solver's thousands of long lines, one is likely to cancel at the pivots. Its squares show that it does not in the rows. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean cancelsByChance(PlacedLines lines, int i) {
+        if (left != right || left.weighted() || lines.lines[i].index().length <= Bilinear.NARROW) {
+            return false;
+        }
+        Combination product = fromTheRows(lines.lines[i], lines.offsets[i], false, new RowCombination(cells, width));
+        double typical = Math.sqrt(lines.dot(i, product.sums) / left.weight());
+        return Double.isFinite(typical) && !SafeRange.cancels(typical, lines.terms[i]);
     }
 
     /**

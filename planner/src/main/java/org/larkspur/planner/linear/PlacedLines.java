@@ -1,5 +1,7 @@
 package org.larkspur.planner.linear;
 
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.larkspur.algebra.SafeRange;
 
 /** Lines over one side of a table, with all that can be told of each before it meets the other side. */
@@ -36,7 +38,7 @@ final class PlacedLines {
     private final int[] onlyPlace;
 
     private final double[] onlyCoef;
-    private boolean cancels;
+    private final BitSet cancelling = new BitSet();
     private int from = Integer.MAX_VALUE;
     private int to;
 
@@ -76,7 +78,7 @@ final class PlacedLines {
         offsets[i] = offset;
         terms[i] = size;
         fractions[i] = hasFractions || !isWhole(offset);
-        cancels |= SafeRange.cancels(offset, size);
+        cancelling.set(i, SafeRange.cancels(offset, size));
         onlyPlace[i] = line.index().length == 1 ? side.position()[line.index()[0]] : SEVERAL;
         onlyCoef[i] = line.index().length == 1 ? line.coef()[0] : 0;
     }
@@ -111,9 +113,9 @@ final class PlacedLines {
                 largest == 0 || slopes == 0 ? 0 : Math.max(1, slopes) * (side.weighted() ? Math.max(1, largest) : 1);
     }
 
-    /** Whether some line's terms cancel in a row that equals the pivots. */
-    boolean cancels() {
-        return cancels;
+    /** The lines whose terms cancel in a row that equals the pivots. */
+    IntStream cancelling() {
+        return cancelling.stream();
     }
 
     /** The first place that a line reads, apart from that of the ones. */
