@@ -44,6 +44,6 @@ The worst repeats its check with a table for each run. It made 67, and had made 
 ## Left
 
 - **Withheld columns that depend on each other,** such as all the levels of one category. A solver's vectors never span them, so it asks in each iteration as before.
-- **Newton-CG** has new weights in each step, and the planner asks for no further table once one has lacked a cell. Three fits made 1,050 to 1,450 round trips. A table for each step would release more cells than today.
-- **A solver that carries its residual** falls to a pass in each iteration once `sum(q ^ 2)` has lost a digit (`Patch.cancelsAgain`). One did so on made-up columns, and none of four on the tape.
+- **Newton-CG** has new weights in each step, and the planner asks for no further table once one has lacked a cell. Three fits made 1,050 to 1,450 round trips, and three were stopped at 2,200. A table for each step would release more cells than today.
+- **A solver that carries its residual** falls to a pass in each iteration once `sum(q ^ 2)` has lost a digit (`Patch.cancelsAgain`). One did so on made-up columns, and none of five on the tape.
 - The leader still runs each solver five to ten times.

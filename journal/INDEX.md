@@ -89,6 +89,7 @@
 - [0221](0221-pairs-that-the-prices-had-not-seen.md) Three vectors, and pairs that the prices had not seen
 - [6803](6803-the-planner-knows-the-widest-table.md) The planner knows the widest table
 - [7703](7703-what-explain-says-of-wide-jobs.md) What `explain` says of wide jobs
+- [8201](8201-a-solvers-passes.md) What makes a solver's passes
 
 ## The accuracy check, and loops that run ahead (`accuracy`)
 
@@ -258,6 +259,7 @@
 - [7300](7300-runs-are-compared-by-place.md) The runs' aggregates are compared by their place in the script
 - [7802](7802-E50-a-tie-of-zero-eigenvalues.md) E50: a tie of zero eigenvalues passes by luck *(superseded in part by [8800](8800-tied-vectors-are-turned.md))*
 - [8200](8200-products-from-the-span.md) A solver's products follow from its first few
+- [8202](8202-newton-cg-that-stops-early.md) E82: Newton-CG that stops early is still refused *(record)*
 - [8800](8800-tied-vectors-are-turned.md) E50: tied vectors are turned
 
 ## A site's scan and its kernels (`scan`)
