@@ -38,8 +38,10 @@ A table must also foretell one further product. If the check vouches for nothing
 
 ## What it gains
 
-Eight solvers of seed 82001 at three lenders of 420,000 rows' book, once each, before that lower start: **297 round trips in all, against over 4,890,** and the same errors.
-The worst repeats its check with a table for each run. It made 67, and had made 1,986 when it was stopped. The machine was too busy for times.
+Eight solvers of seed 82001 at three lenders of 420,000 rows' book, under approvals, once: **347 round trips in all, against over 4,890** at open sites before, with like errors. Without the lower start they made 297.
+The worst repeats its check with a table for each run. It made 80, and had made 1,986 when it was stopped. Counted in NumPy, all 14 lenders withhold hardly more columns than the smallest.
+
+The machine was too busy for times. A product takes the leader about 20 µs with the table as the left factor, and took 450 with it on the right.
 
 ## Left
 

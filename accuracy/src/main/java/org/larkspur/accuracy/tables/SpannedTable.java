@@ -11,6 +11,7 @@ import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.dense.Products;
+import org.larkspur.kernels.dense.RowCombination;
 import org.larkspur.kernels.dense.Spectra;
 import org.larkspur.language.Rounding;
 
@@ -185,22 +186,29 @@ public final class SpannedTable {
         return sum;
     }
 
+    /** The table is symmetric, and as the right factor it would be transposed for each vector. */
     private Matrix times(Matrix vectors, Matrix known, Matrix lackingRows) {
-        return Cellwise.zip(BinaryOp.ADD, Products.times(vectors, known), withLacking(vectors, lackingRows));
+        Matrix ofKnown = Products.times(known, vectors.transpose()).transpose();
+        return Cellwise.zip(BinaryOp.ADD, ofKnown, withLacking(vectors, lackingRows));
     }
 
     /** Each row of the vectors times the symmetric matrix that has those rows, and zeros between its other columns. */
     private Matrix withLacking(Matrix vectors, Matrix lackingRows) {
-        double[] cells = Products.times(columnsOf(vectors, lacking), lackingRows)
-                .values()
-                .clone();
+        int width = vectors.cols();
+        double[] cells = new double[vectors.rows() * width];
         Matrix whole = Products.times(lackingRows, vectors.transpose());
+        RowCombination combination = new RowCombination(lackingRows.values(), width);
         for (int t = 0; t < vectors.rows(); t++) {
+            combination.clear();
             for (int s = 0; s < lacking.length; s++) {
-                cells[t * vectors.cols() + lacking[s]] = whole.get(s, t);
+                combination.add(s, vectors.get(t, lacking[s]), false);
+            }
+            System.arraycopy(combination.sums(), 0, cells, t * width, width);
+            for (int s = 0; s < lacking.length; s++) {
+                cells[t * width + lacking[s]] = whole.get(s, t);
             }
         }
-        return new Matrix(vectors.rows(), vectors.cols(), cells);
+        return new Matrix(vectors.rows(), width, cells);
     }
 
     private static Matrix columnsOf(Matrix matrix, int[] columns) {
