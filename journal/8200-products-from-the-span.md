@@ -5,7 +5,7 @@ Component: accuracy. Status: current.
 **The problem.** On the tape some site withholds a cell of X'X from 79 of 80 solvers, which then made a round trip in each of 70 to 900 iterations ([7940](7940-where-the-time-goes.md)).
 
 **What is withheld is small:** 1 to 27 of about 300 columns, over three small lenders. So the script's first vectors span those columns after as many iterations.
-In NumPy the least singular value of that part was then over 1e-8 in all of 24 solvers. **So today's products already gave the coordinator every withheld cell,** which the manual now says.
+In NumPy the least singular value of that part was then over 1e-8 in all of 24 solvers. **So today's products already gave the coordinator every withheld cell,** which is now K82. Mending it would take refusing most solvers on the tape, or noise, or a sum that hides each site's part and is judged as a whole.
 
 | Option | Round trips | |
 |---|---|---|
