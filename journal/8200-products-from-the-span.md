@@ -5,7 +5,7 @@ Component: accuracy. Status: current.
 **The problem.** On the tape some site withholds a cell of X'X from 79 of 80 solvers, which then made a round trip in each of 70 to 900 iterations ([7940](7940-where-the-time-goes.md)).
 
 **What is withheld is small:** 1 to 27 of about 300 columns, over three small lenders. So the script's first vectors span those columns after as many iterations.
-In NumPy the least singular value of that part was then over 1e-8 in all of 24 solvers. **So today's products already gave the coordinator every withheld cell,** which the manual now says.
+In NumPy the least singular value of that part was then over 1e-8 in all of 24 solvers. **So today's products already gave the coordinator every withheld cell,** which is now K82. Mending it would take refusing most solvers on the tape, or noise, or a sum that hides each site's part and is judged as a whole.
 
 | Option | Round trips | |
 |---|---|---|
@@ -38,12 +38,14 @@ A table must also foretell one further product. If the check vouches for nothing
 
 ## What it gains
 
-Eight solvers of seed 82001 at three lenders of 420,000 rows' book, once each, before that lower start: **297 round trips in all, against over 4,890,** and the same errors.
-The worst repeats its check with a table for each run. It made 67, and had made 1,986 when it was stopped. The machine was too busy for times.
+Eight solvers of seed 82001 at three lenders of 420,000 rows' book, under approvals, once: **347 round trips in all, against over 4,890** at open sites before, with like errors. Without the lower start they made 297.
+The worst repeats its check with a table for each run. It made 80, and had made 1,986 when it was stopped. Counted in NumPy, all 14 lenders withhold hardly more columns than the smallest.
+
+The machine was too busy for times. A product takes the leader about 20 µs with the table as the left factor, and took 450 with it on the right.
 
 ## Left
 
 - **Withheld columns that depend on each other,** such as all the levels of one category. A solver's vectors never span them, so it asks in each iteration as before.
-- **Newton-CG** has new weights in each step, and the planner asks for no further table once one has lacked a cell. Three fits made 1,050 to 1,450 round trips. A table for each step would release more cells than today.
-- **A solver that carries its residual** falls to a pass in each iteration once `sum(q ^ 2)` has lost a digit (`Patch.cancelsAgain`). One did so on made-up columns, and none of four on the tape.
+- **Newton-CG** has new weights in each step, and the planner asks for no further table once one has lacked a cell. Three fits made 1,050 to 1,450 round trips, and three were stopped at 2,200. A table for each step would release more cells than today.
+- **A solver that carries its residual** falls to a pass in each iteration once `sum(q ^ 2)` has lost a digit (`Patch.cancelsAgain`). One did so on made-up columns, and none of five on the tape.
 - The leader still runs each solver five to ten times.
