@@ -41,7 +41,9 @@ It costs 11 to 37 single round trips. With the cover's noise and both descents, 
 
 ## Wide tables
 
-With 361+40 columns a pass cost the lender 33 ns a cell on one thread: 10 for the survey, 6 for the scores and 13 for the product. Half of all that was reading. The product now has a thread of its own, and three loops are tighter.
+With 361+40 columns a pass cost the lender 33 ns a cell on one thread: 10 for the survey, 6 for the scores and 13 for the product. Half of all that was reading. A thread of its own for the product, with three tighter loops, was built and taken out again. On 40,000 rows a pass took 0.94 to 1.26 s with it, and 0.94 to 1.01 s without, in one run each on a busy machine.
+Four blocks leave nothing to overlap, so it may still gain on 500,000 rows, which were not run. The commit "Multiply a joined pass's table on a thread of its own" has it.
+
 **361+40 will miss its 130 s.** Without standard errors `fitLogit` has no X'Z, and the dense book then needs 42 gradients for the first descent, not 12. X'Z as a masked product would cost 97 s of the partner's link, and saves the tape only two. It was left out. X'Z from the smallest lenders alone would cost 8 s, and is the next thing to try.
 
 ## Private linking has no plain gain

@@ -1,13 +1,8 @@
 package org.larkspur.masked;
 
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.larkspur.gate.joint.JoinedColumns;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.RingProduct;
 import org.larkspur.protocol.masked.CpuThrottle;
@@ -17,38 +12,26 @@ import org.larkspur.protocol.masked.TicketMasks;
 
 /**
  * Each site gives the other its shares of the residuals r, less the ticket's masks q, and adds up t(T) (r - q) for its table T. For a
- * Hessian, r has the weighted slopes for one column after another. On a wide table this is over half of the rows' arithmetic, so a
- * thread of its own reads and multiplies T.
+ * Hessian, r has the weighted slopes for one column after another.
  */
-final class GradientEnding implements SigmoidPipeline.Ending, AutoCloseable {
-    /** @param columns one for each of the result's
-     * @param checksums of the cells that were multiplied */
-    record Products(List<RingMatrix> columns, List<Long> checksums) {}
-
-    private final BlockingQueue<RingMatrix> waiting = new ArrayBlockingQueue<>(1);
-    private final CompletableFuture<Products> products = new CompletableFuture<>();
-    private final PassShape pass;
+final class GradientEnding implements SigmoidPipeline.Ending {
     private final TicketMasks.Pass masks;
+    private final Consumer<RingMatrix> table;
     private final CpuThrottle throttle;
-    private final Thread multiplier;
+    private final int mostRows;
+    private final RingMatrix cells;
+    private final List<RingMatrix> products;
 
-    GradientEnding(
-            PassShape pass,
-            TicketMasks.Pass masks,
-            Supplier<JoinedColumns.CellReader> table,
-            int cols,
-            CpuThrottle throttle) {
-        this.pass = pass;
+    /** @param table fills a block with the next rows of T */
+    GradientEnding(PassShape pass, TicketMasks.Pass masks, Consumer<RingMatrix> table, int cols, CpuThrottle throttle) {
         this.masks = masks;
+        this.table = table;
         this.throttle = throttle;
-        this.multiplier = Thread.ofPlatform().name("masked-multiply").daemon().start(() -> {
-            try {
-                products.complete(multiply(table, cols));
-            } catch (InterruptedException | RuntimeException | Error e) {
-                products.completeExceptionally(e);
-                waiting.clear();
-            }
-        });
+        this.mostRows = Math.min(pass.blockRows(), MaskedProductShape.BLOCK_CELLS / cols);
+        this.cells = new RingMatrix(mostRows, cols);
+        this.products = Stream.generate(() -> new RingMatrix(cols, 1))
+                .limit(pass.columns())
+                .toList();
     }
 
     @Override
@@ -71,57 +54,20 @@ final class GradientEnding implements SigmoidPipeline.Ending, AutoCloseable {
 
     @Override
     public void add(RingMatrix residuals) throws InterruptedException {
-        if (products.isCompletedExceptionally()) {
-            throw failure();
-        }
-        waiting.put(residuals);
-    }
-
-    /** After the last block. */
-    Products await() throws InterruptedException {
-        try {
-            return products.get();
-        } catch (ExecutionException _) {
-            throw failure();
-        }
-    }
-
-    /** Returns once the table is no longer read, since its version may then be dropped. */
-    @Override
-    public void close() {
-        multiplier.interrupt();
-        products.exceptionally(_ -> null).join();
-    }
-
-    private RuntimeException failure() {
-        return products.exceptionNow() instanceof RuntimeException own
-                ? own
-                : new IllegalStateException(products.exceptionNow());
-    }
-
-    private Products multiply(Supplier<JoinedColumns.CellReader> table, int cols) throws InterruptedException {
-        int mostRows = Math.min(pass.blockRows(), MaskedProductShape.BLOCK_CELLS / cols);
-        RingMatrix cells = new RingMatrix(mostRows, cols);
-        List<RingMatrix> sums = Stream.generate(() -> new RingMatrix(cols, 1))
-                .limit(pass.columns())
-                .toList();
-        try (JoinedColumns.CellReader reader = table.get()) {
-            for (long done = 0; done < pass.rows(); done += pass.blockRows()) {
-                RingMatrix residuals = waiting.take();
-                int rows = pass.blockRowsFrom(done);
-                for (int first = 0; first < rows; first += mostRows) {
-                    int from = first;
-                    cells.reshape(Math.min(mostRows, rows - first));
-                    throttle.work(() -> {
-                        reader.next(cells);
-                        for (int col = 0; col < sums.size(); col++) {
-                            RingProduct.addCross(
-                                    cells, residuals.part(col * rows + from, cells.rows(), 0), sums.get(col));
-                        }
-                    });
+        int rows = residuals.rows() / products.size();
+        for (int first = 0; first < rows; first += mostRows) {
+            int from = first;
+            cells.reshape(Math.min(mostRows, rows - first));
+            throttle.work(() -> {
+                table.accept(cells);
+                for (int col = 0; col < products.size(); col++) {
+                    RingProduct.addCross(cells, residuals.part(col * rows + from, cells.rows(), 0), products.get(col));
                 }
-            }
-            return new Products(sums, reader.checksums());
+            });
         }
+    }
+
+    RingMatrix product(int col) {
+        return products.get(col);
     }
 }

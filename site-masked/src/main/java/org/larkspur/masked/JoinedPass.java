@@ -11,6 +11,7 @@ import org.larkspur.algebra.fragment.LogitGradient;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.joint.AdditiveShare;
+import org.larkspur.gate.joint.JoinedColumns;
 import org.larkspur.gate.joint.JoinedGate;
 import org.larkspur.gate.joint.JointGate;
 import org.larkspur.gate.joint.ScoreReader;
@@ -100,20 +101,16 @@ final class JoinedPass implements Protocol {
 
         RingMatrix gradient(Supplier<ScoreReader> scores, Reach reach) throws IOException, InterruptedException {
             Optional<DealtSupplies> dealer = callDealer(reach);
-            try (GradientEnding ending = new GradientEnding(
-                    pass,
-                    masks,
-                    () -> tickets.columns().readCells(meeting::range),
-                    own.columns().cols(),
-                    throttle)) {
+            try (JoinedColumns.CellReader cells = tickets.columns().readCells(meeting::range)) {
+                GradientEnding ending = new GradientEnding(
+                        pass, masks, cells::next, own.columns().cols(), throttle);
                 run(dealer, scores, reach, ending);
-                GradientEnding.Products products = ending.await();
-                if (!products.checksums().equals(tickets.checksums())) {
+                if (!cells.checksums().equals(tickets.checksums())) {
                     throw new IOException("the cells are not those that were streamed");
                 }
                 return finished(RingMatrix.stacked(IntStream.range(0, pass.columns())
-                        .mapToObj(col -> withTicket(
-                                products.columns().get(col), pass.step().getTicket() + col))
+                        .mapToObj(col ->
+                                withTicket(ending.product(col), pass.step().getTicket() + col))
                         .toList()));
             }
         }

@@ -1,7 +1,6 @@
 package org.larkspur.gate.joint;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -62,22 +61,13 @@ public record MaskedOperand(Function<List<RowExpr>, RowStream> range, Fragment.M
             boolean inCohort = inCohort(Objects.checkIndex(at, count));
             double weight = inCohort ? cursor.values(WEIGHT)[at] : 0;
             double[] values = cursor.values(COLUMNS);
-            if (inCohort) {
-                System.arraycopy(values, at * pivots.length, row, 0, pivots.length);
-                weigh(row, pivots, weight);
-            } else {
-                Arrays.fill(row, 0);
+            for (int col = 0; col < pivots.length; col++) {
+                // A weight of zero does not hide a missing value, as it does not in the script.
+                row[col] = inCohort ? weight * (values[at * pivots.length + col] - pivots[col]) + 0.0 : 0;
             }
             row[pivots.length] = weight;
             at++;
             return row;
-        }
-
-        /** In place, which lets the compiler vectorize it. A weight of zero does not hide a missing value, as it does not in the script. */
-        private static void weigh(double[] cells, double[] pivots, double weight) {
-            for (int col = 0; col < pivots.length; col++) {
-                cells[col] = weight * (cells[col] - pivots[col]) + 0.0;
-            }
         }
 
         /** Writes out the same row's columns, with no weight or pivot, and then its extras. */

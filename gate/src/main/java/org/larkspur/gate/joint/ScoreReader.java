@@ -25,15 +25,10 @@ public final class ScoreReader implements AutoCloseable {
     /** Moves to the next row, and returns its score. Outside the cohort that is minus infinity, which leaves no residual. */
     public double next() {
         cells = rows.next();
-        // Two sums, since each addition waits for the one before it.
-        double even = shift;
-        double odd = 0;
-        int col = 0;
-        for (; col + 1 < coefficients.length; col += 2) {
-            even += cells[col] * coefficients[col];
-            odd += cells[col + 1] * coefficients[col + 1];
+        score = shift;
+        for (int col = 0; col < coefficients.length; col++) {
+            score += cells[col] * coefficients[col];
         }
-        score = even + odd + (col < coefficients.length ? cells[col] * coefficients[col] : 0);
         return inCohort() ? score : Double.NEGATIVE_INFINITY;
     }
 

@@ -14,11 +14,7 @@ final class ScoreSurvey implements PassSurvey {
     private final JoinedColumns table;
     private final boolean lends;
     private final CurveFloor curve = new CurveFloor();
-    private final CurveFloor[] terms;
-
-    /** One over each column's unit. Those are powers of two, so this is exact. */
-    private final double[] perUnit;
-
+    private final List<CurveFloor> terms;
     private final Variety scores;
     private final Variety residuals;
     private double peak;
@@ -29,9 +25,7 @@ final class ScoreSurvey implements PassSurvey {
         this.table = table;
         this.lends = lends;
         this.terms =
-                Stream.generate(CurveFloor::new).limit(table.columns.size()).toArray(CurveFloor[]::new);
-        this.perUnit =
-                table.columns.stream().mapToDouble(column -> 1 / column.unit()).toArray();
+                Stream.generate(CurveFloor::new).limit(table.columns.size()).toList();
         this.scores = new Variety(table.rules.threshold());
         this.residuals = new Variety(table.rules.threshold());
     }
@@ -51,8 +45,8 @@ final class ScoreSurvey implements PassSurvey {
             scores.add(score, 1);
             residuals.add(label == 1 ? -floor : floor, 1);
             curve.add(floor);
-            for (int col = 0; col < terms.length; col++) {
-                terms[col].add(floor * sizeOfCell(reader, col));
+            for (int col = 0; col < terms.size(); col++) {
+                terms.get(col).add(floor * sizeOfCell(reader, col));
             }
         }
     }
@@ -94,9 +88,9 @@ final class ScoreSurvey implements PassSurvey {
     public List<Doubt> doubts(MagnitudeBound peers, long all) {
         List<Doubt> doubts = new ArrayList<>();
         Rules rules = table.rules;
-        for (int col = 0; col < terms.length; col++) {
+        for (int col = 0; col < terms.size(); col++) {
             JoinedColumns.Column column = table.columns.get(col);
-            MagnitudeBound own = terms[col].fine();
+            MagnitudeBound own = terms.get(col).fine();
             boolean passes = own.massBeyond(
                             2, peers, all, rest -> !rules.dominated(column.twoLargest(), column.twoLargest() + rest))
                     && own.massBeyond(
@@ -120,6 +114,6 @@ final class ScoreSurvey implements PassSurvey {
     }
 
     private double sizeOfCell(ScoreReader row, int col) {
-        return Math.abs(row.cell(col)) * perUnit[col];
+        return Math.abs(row.cell(col)) / table.columns.get(col).unit();
     }
 }
