@@ -109,19 +109,24 @@ final class Attempts {
         this.claims = new Claims(store);
         this.partRule = new PartRule(evaluator, new PolicyChecks(memory), CertificateFiles.in(store), store::fillsOf);
         this.clock = clock;
-        store.onErase(this::erase);
     }
 
-    /** A job on an erased version hears at its next step that it is gone. */
-    private synchronized void erase(Runnable forgetVersions) {
+    /**
+     * A job on an erased version hears at its next step that it is gone.
+     *
+     * @return whether it cut a step short, which will then get no reply
+     */
+    synchronized boolean erase(Runnable forgetVersions) {
         forgetVersions.run();
         List<DataVersion> held = store.versions();
         claims.keepOnly(held);
-        leases.keySet().stream()
+        List<AttemptId> over = leases.keySet().stream()
                 .filter(attempt ->
                         !held.contains(leases.get(attempt).snapshot().version().whole()))
-                .toList()
-                .forEach(this::end);
+                .toList();
+        boolean owesReplies = over.stream().anyMatch(attempt -> suspects.hasStepInHand(attempt.job()));
+        over.forEach(this::end);
+        return owesReplies;
     }
 
     synchronized boolean any() {

@@ -82,6 +82,13 @@ public final class Gateway implements AutoCloseable {
                 new Attempts(new Fence(markFolder), new Suspects(markFolder), served, store, policy, evaluator, clock);
         store.ledger()
                 .announceBy(() -> calls.values().forEach(call -> call.session().published()));
+        store.onErase(forgetVersions -> {
+            boolean mayExchange = joins.isPresent() && attempts.any();
+            if (attempts.erase(forgetVersions) || mayExchange) {
+                // On a new link the leader asks again for all that it is owed.
+                calls.values().forEach(call -> call.session().close());
+            }
+        });
         store.onPublish(() -> served.keepOnly(store.versions()));
     }
 
