@@ -82,6 +82,15 @@ public final class Gateway implements AutoCloseable {
                 new Attempts(new Fence(markFolder), new Suspects(markFolder), served, store, policy, evaluator, clock);
         store.ledger()
                 .announceBy(() -> calls.values().forEach(call -> call.session().published()));
+        store.onErase(forgetVersions -> {
+            boolean mayExchange = joins.isPresent() && attempts.any();
+            boolean owesReplies = attempts.erase(forgetVersions);
+            evaluator.workMemory().forgetWhatRowsGave();
+            if (owesReplies || mayExchange) {
+                // On a new link the leader asks again for all that it is owed.
+                calls.values().forEach(call -> call.session().close());
+            }
+        });
         store.onPublish(() -> served.keepOnly(store.versions()));
     }
 
