@@ -19,12 +19,26 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.larkspur.coordinator.federation.Federation;
+import org.larkspur.protocol.link.Dialer;
+import org.larkspur.protocol.link.Endpoint;
+import org.larkspur.protocol.link.Link;
+import org.larkspur.protocol.link.LinkKind;
 import org.larkspur.site.gateway.Gateway;
 import org.larkspur.site.policy.SitePolicy;
 
 /** A site that no job can reach says so, and says so no longer once one can (P2). */
 @Timeout(120)
 class SiteFaultTest {
+    private record IdleDialer() implements Dialer {
+        @Override
+        public Link dial(Endpoint coordinator, LinkKind kind, Link.Listener listener) {
+            throw new AssertionError("dialled " + coordinator);
+        }
+
+        @Override
+        public void close() {}
+    }
+
     private Simulation world;
 
     @BeforeEach
@@ -75,6 +89,16 @@ class SiteFaultTest {
 
         new SitePolicy(50, Set.of("*"), Set.of("*"), Set.of(), Set.of()).write(world.lender1.policyFile());
         assertThat(world.lender1.fault()).isEmpty();
+    }
+
+    @Test
+    void aDealerListsNoCoordinatorAndMissesNone(@TempDir Path root) throws IOException {
+        try (TestSite dealer = new TestSite(root, "dealer-1", LOANS)) {
+            dealer.start(new IdleDialer(), List.of(), world.clockOf("dealer-1"));
+            world.advance(20);
+
+            assertThat(dealer.fault()).isEmpty();
+        }
     }
 
     @Test

@@ -126,7 +126,8 @@ public final class Gateway implements AutoCloseable {
         if (policy.isUnreadable()) {
             return Optional.of("policy unreadable");
         }
-        return clock.hasPassed(ALONE, admittedAt) ? Optional.of(NO_COORDINATOR) : Optional.empty();
+        // A dealer has no coordinator to call.
+        return !calls.isEmpty() && clock.hasPassed(ALONE, admittedAt) ? Optional.of(NO_COORDINATOR) : Optional.empty();
     }
 
     /** Call it if the process is about to exit of this failure. */
