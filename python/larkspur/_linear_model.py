@@ -302,8 +302,13 @@ class LinearModel(Estimator):
     ) -> Result:
         """A Hessian has a cell for each pair of features, which may rest on a few rows where no cell of a gradient does."""
         if pairs_are_common:
-            with suppress(errors.TooFewRows):
+            try:
                 return self._solve_with_hessian(call, procedure, rows, args)
+            except errors.TooFewRows:
+                # A ridge on two sides' columns has no other way, so the site's refusal stands.
+                with suppress(errors.CrossSiteRows):
+                    return self._run_glm(call, procedure, rows, {**args, "hessian": False})
+                raise
         return self._run_glm(call, procedure, rows, {**args, "hessian": False})
 
     def _solve_with_hessian(self, call: Call, procedure: str, rows: Mapping[str, Any], args: Arguments) -> Result:

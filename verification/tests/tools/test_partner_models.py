@@ -85,6 +85,15 @@ def test_a_linear_model_may_mix_both_sides_columns_and_a_lasso_logit_may_not(joi
         LogisticRegression(penalty="l1", client=joined).fit("loans", BAD, columns)
 
 
+def test_a_lenders_refusal_of_a_joined_ridge_is_not_hidden_by_the_fallback():
+    class RefusingCall:
+        def run(self, procedure, *_):
+            raise {"ridge": errors.TooFewRows("north refused"), "glm": errors.CrossSiteRows("not linear")}[procedure]
+
+    with pytest.raises(errors.TooFewRows, match="north refused"):
+        Ridge()._solve(RefusingCall(), "glm", {"weight": None, "offset": None}, {}, pairs_are_common=True)
+
+
 def test_expressions_of_both_sides_are_filled_when_a_model_is_validated(joined, frame):
     model = Ridge(0, client=joined).fit("loans", "Price", ["log(Amount)", "log(bureau.Income)"])
     r2 = metrics.r2_score(frame.Price, model.predict(frame))
