@@ -9,6 +9,7 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.dense.Products;
 import org.larkspur.language.Rounding;
 import org.larkspur.planner.Reply;
 
@@ -28,6 +29,7 @@ public sealed interface Combined {
             case Summed summed ->
                 (summed.magnitudesIfRepeated.isPresent() ? 3L : 2L) * Double.BYTES * summed.total.magnitudes().length;
             case Spanned spanned -> 2L * Double.BYTES * spanned.total.magnitudes().length;
+            case Fitted fitted -> Double.BYTES * (2L * fitted.total.magnitudes().length + fitted.axes.values().length);
             // As a rule it has a copy for each of two perturbed runs.
             case Tabled tabled -> 4L * Double.BYTES * tabled.total.magnitudes().length;
         };
@@ -77,6 +79,28 @@ public sealed interface Combined {
         public Reply perturbed(Rounding rounding) {
             Rounding ofRun = rounding instanceof Noise noise ? new Noise(noise.draw(), noise.amplified()) : rounding;
             return new Reply.Value(Cellwise.zip(BinaryOp.ADD, total.disturbed(rounding), table.errorOf(factor, ofRun)));
+        }
+    }
+
+    /**
+     * A fit, whose coefficients err together: where two columns are alike, one gains what the other loses.
+     *
+     * @param total has the coefficients in its first cells
+     * @param along how far they err along each of the axes, which are columns
+     */
+    record Fitted(Total total, Matrix axes, Total along) implements Combined {
+        @Override
+        public Reply reply() {
+            return new Reply.Value(total.sum());
+        }
+
+        @Override
+        public Reply perturbed(Rounding rounding) {
+            Matrix cells = total.disturbed(rounding);
+            Matrix moves =
+                    Products.times(axes, Cellwise.zip(BinaryOp.SUBTRACT, along.disturbed(rounding), along.sum()));
+            return new Reply.Value(Cellwise.tabulate(
+                    cells.rows(), 1, (row, _) -> cells.get(row, 0) + (row < moves.rows() ? moves.get(row, 0) : 0)));
         }
     }
 

@@ -225,6 +225,7 @@ final class RowProbe {
             case Combined.Summed summed -> summed.total().magnitudes();
             case Combined.Tabled tabled -> tabled.total().magnitudes();
             case Combined.Spanned spanned -> spanned.total().magnitudes();
+            case Combined.Fitted fitted -> fitted.total().magnitudes();
             case Combined.Exact _ -> before.get();
         };
         return IntStream.range(0, sizes.length)

@@ -54,7 +54,7 @@ public final class FitReplies implements ReplySource {
     private Combined fitted(Fragment.LogitFit fit, Question asked, Round round) throws InterruptedException {
         JoinedSum joined = JoinedSum.of(fit, groups).orElseThrow();
         try {
-            return new Combined.Summed(new JoinedFitting(fit, joined.lenders(), sum -> {
+            return new JoinedFitting(fit, joined.lenders(), sum -> {
                         List<SiteId> sites = groups.together(RowExpr.datasetsOf(sum.roots()))
                                 ? joined.rows().callers().sites()
                                 : asked.sites();
@@ -67,7 +67,7 @@ public final class FitReplies implements ReplySource {
                         }
                         throw new JoinedFitting.Refused(reply);
                     })
-                    .run());
+                    .run();
         } catch (JoinedFitting.Refused refused) {
             return refused.reply;
         }

@@ -2,6 +2,8 @@ package org.larkspur.accuracy.fit;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import org.larkspur.accuracy.Combined;
 import org.larkspur.accuracy.Total;
 import org.larkspur.algebra.ErrorCode;
@@ -11,6 +13,8 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.LogitGradient;
 import org.larkspur.algebra.fragment.LogitHessian;
 import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.dense.Products;
+import org.larkspur.kernels.dense.Spectra;
 
 /** Makes one {@link Fragment.LogitFit} of joined sums, and measures its error. A Hessian that is wanted also guides the last steps. */
 final class JoinedFitting {
@@ -51,7 +55,7 @@ final class JoinedFitting {
         this.errors = new double[cells.length];
     }
 
-    Total run() throws InterruptedException {
+    Combined run() throws InterruptedException {
         try {
             return search();
         } catch (LogitSearch.NotConverged _) {
@@ -76,7 +80,7 @@ final class JoinedFitting {
                         .values());
     }
 
-    private Total search() throws InterruptedException {
+    private Combined search() throws InterruptedException {
         LogitSearch.Problem given =
                 new LogitSearch.Problem(fit.ridge().values(), fit.start().values(), fit.curvature());
         LogitSearch.Problem better = afterTheLendersFit(given);
@@ -87,21 +91,34 @@ final class JoinedFitting {
                         sums.of(fit.gradientAt(Matrix.column(point)).fragment()).values());
         // Steps are still cut short by the given curvature. A learned one, less its penalty, may be negative.
         search.assume(better.curvature());
-        double[] first = search.descend(better.start());
-        Optional<Matrix> found = fit.hessian() ? hessianAt(first) : Optional.empty();
-        if (found.isPresent()) {
-            Matrix twice = found.get();
-            Matrix hessian = Cellwise.tabulate(size, size, (i, j) -> (twice.get(i, j) + twice.get(j, i)) / 2);
-            search.assume(hessian);
-            double[] rough = first;
-            first = search.resume();
-            putHessian(hessian, distance(twice.values(), hessian.values()) / size, distance(rough, first));
-        }
-        putCoefficients(first, search.descend(search.near(first)));
+        double[] rough = search.descend(better.start());
+        double[] first = fit.hessian() ? withTheHessian(search, rough) : rough;
+        double[] firstsLastStep = search.lastStep();
+        double[] second = search.descend(search.near(first));
+        System.arraycopy(second, 0, cells, 0, size);
+        cells[size] = distance(first, second) / Math.max(LogitSearch.norm(second), Double.MIN_NORMAL);
         cells[size + 1] = search.gradients() + passesOfTheHessian;
         double[] magnitudes = new double[cells.length];
-        Arrays.setAll(magnitudes, i -> errors[i] == 0 ? 0 : Math.abs(cells[i]) + errors[i] / MOVE_OF_A_UNIT);
-        return new Total(Matrix.column(cells), magnitudes);
+        Arrays.setAll(
+                magnitudes, i -> i >= size && errors[i] == 0 ? 0 : Math.abs(cells[i]) + errors[i] / MOVE_OF_A_UNIT);
+        Spectra.Eigen axes = search.axes();
+        Total along = errorsAlong(axes, cellsBy(i -> second[i] - first[i]), firstsLastStep, search.lastStep());
+        return new Combined.Fitted(new Total(Matrix.column(cells), magnitudes), axes.vectors(), along);
+    }
+
+    /** Notes the Hessian at a descent's end, and lets it guide the descent further. */
+    private double[] withTheHessian(LogitSearch search, double[] rough) throws InterruptedException {
+        Optional<Matrix> found = hessianAt(rough);
+        if (found.isEmpty()) {
+            return rough;
+        }
+        Matrix twice = found.get();
+        Matrix hessian = Cellwise.tabulate(size, size, (i, j) -> (twice.get(i, j) + twice.get(j, i)) / 2);
+        search.assume(hessian);
+        double[] end = search.resume();
+        double moved = search.typicalChangeOfAScore(cellsBy(i -> end[i] - rough[i]));
+        putHessian(hessian, distance(twice.values(), hessian.values()) / size, moved);
+        return end;
     }
 
     /** Each cell off the diagonal comes twice, with other noise. Empty if a site refuses some column. */
@@ -124,7 +141,7 @@ final class JoinedFitting {
         return Optional.of(new Matrix(size, size, found));
     }
 
-    /** @param moved by the coefficients since it was taken. No slope changes by a greater share than its score does */
+    /** @param moved by a typical score since it was taken. No slope changes by a greater share than its score does */
     private void putHessian(Matrix hessian, double noise, double moved) {
         for (int cell = 0; cell < size * size; cell++) {
             cells[size + 2 + cell] = hessian.values()[cell];
@@ -132,14 +149,25 @@ final class JoinedFitting {
         }
     }
 
-    /** A cell's two ends may lie together by chance, so each is taken to err by the mean distance too. */
-    private void putCoefficients(double[] first, double[] second) {
-        double distance = distance(first, second);
-        for (int i = 0; i < size; i++) {
-            cells[i] = second[i];
-            errors[i] = Math.sqrt((Math.pow(second[i] - first[i], 2) + distance * distance / size) / 2);
-        }
-        cells[size] = distance / Math.max(LogitSearch.norm(second), Double.MIN_NORMAL);
+    /**
+     * The two ends may lie together by chance. So the descents' last steps count too, and each axis is also given the mean noise
+     * of a gradient, though never more than the whole error that was seen.
+     */
+    private Total errorsAlong(Spectra.Eigen axes, double[] gap, double[] oneStep, double[] otherStep) {
+        Matrix gaps = Products.times(new Matrix(1, size, gap), axes.vectors());
+        Matrix one = Products.times(new Matrix(1, size, oneStep), axes.vectors());
+        Matrix other = Products.times(new Matrix(1, size, otherStep), axes.vectors());
+        double[] gains = axes.values().values();
+        double[] seen = cellsBy(k ->
+                Math.max(Math.abs(gaps.get(0, k)), Math.max(Math.abs(one.get(0, k)), Math.abs(other.get(0, k))) / 2));
+        double noise = LogitSearch.norm(cellsBy(k -> seen[k] / gains[k])) / Math.sqrt(size);
+        double whole = LogitSearch.norm(seen);
+        double[] along = cellsBy(k -> Math.hypot(seen[k], Math.min(noise * Math.abs(gains[k]), whole)) / Math.sqrt(2));
+        return new Total(Matrix.column(along), cellsBy(k -> along[k] / MOVE_OF_A_UNIT));
+    }
+
+    private double[] cellsBy(IntToDoubleFunction cell) {
+        return IntStream.range(0, size).mapToDouble(cell).toArray();
     }
 
     private static double distance(double[] one, double[] other) {

@@ -5,6 +5,7 @@ import java.util.SplittableRandom;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.dense.Solvers;
+import org.larkspur.kernels.dense.Spectra;
 
 /**
  * Finds a logit's coefficients by BFGS, from gradients that have noise in their last digits. BFGS may overrate the curvature in
@@ -41,6 +42,7 @@ final class LogitSearch {
     private int gradients;
     private double[] point;
     private double[] gradient;
+    private double[] lastStep;
 
     LogitSearch(Problem problem, int mostGradients, Gradients source) {
         this.mostGradients = mostGradients;
@@ -62,6 +64,17 @@ final class LogitSearch {
     Matrix curvature() {
         Matrix penalized = Solvers.inverse(new Matrix(size, size, inverse));
         return Cellwise.tabulate(size, size, (i, j) -> penalized.get(i, j) - (i == j ? ridge[i] : 0));
+    }
+
+    /** The eigenvectors of the inverse Hessian, whose eigenvalues say how far a gradient's noise moves the result along each. */
+    Spectra.Eigen axes() {
+        return Spectra.eigen(Cellwise.tabulate(
+                size, size, (i, j) -> (inverse[i * size + j] + inverse[j * size + i]) / 2));
+    }
+
+    /** The one that ended the last descent. */
+    double[] lastStep() {
+        return lastStep;
     }
 
     /** Where a second descent should begin. */
@@ -87,12 +100,21 @@ final class LogitSearch {
     double[] resume() throws InterruptedException {
         double shortest = Double.POSITIVE_INFINITY;
         int withoutGain = 0;
+        double[] beforeTheNoise = inverse;
         while (true) {
             double[] step = scaled(times(inverse, gradient), -1);
             double length = norm(step) / Math.max(norm(point), 1);
             withoutGain = length < shortest ? 0 : withoutGain + 1;
-            if (length < ENOUGH || (length < NOISE_AT_MOST && withoutGain >= STEPS_WITHOUT_GAIN)) {
-                return plus(point, step);
+            if (shortest >= NOISE_AT_MOST) {
+                beforeTheNoise = inverse.clone();
+            }
+            if (length < ENOUGH) {
+                return end();
+            }
+            if (length < NOISE_AT_MOST && withoutGain >= STEPS_WITHOUT_GAIN) {
+                // Its last steps have learned a curvature from noise, which would spoil this step and the next descent.
+                inverse = beforeTheNoise;
+                return end();
             }
             shortest = Math.min(shortest, length);
             step = scaled(step, 1 / Math.max(1, typicalChangeOfAScore(step)));
@@ -103,8 +125,13 @@ final class LogitSearch {
         }
     }
 
+    private double[] end() {
+        lastStep = scaled(times(inverse, gradient), -1);
+        return plus(point, lastStep);
+    }
+
     /** The sites give no loss to search along a line with, so long steps are cut short instead. */
-    private double typicalChangeOfAScore(double[] step) {
+    double typicalChangeOfAScore(double[] step) {
         double trace = 0;
         for (int i = 0; i < size; i++) {
             trace += curvature.get(i, i);

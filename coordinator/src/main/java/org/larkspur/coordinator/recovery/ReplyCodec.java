@@ -45,7 +45,7 @@ final class ReplyCodec {
                         table.total(),
                         stored.setLeftPivot(Matrices.aggregate(table.leftPivot()))
                                 .setRightPivot(Matrices.aggregate(table.rightPivot())));
-            case Combined.Exact _, Combined.Summed _, Combined.Spanned _, Combined.Tabled _ -> {}
+            case Combined.Exact _, Combined.Summed _, Combined.Spanned _, Combined.Fitted _, Combined.Tabled _ -> {}
         }
         return stored.build();
     }

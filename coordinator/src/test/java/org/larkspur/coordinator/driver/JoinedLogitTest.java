@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
@@ -161,6 +162,35 @@ class JoinedLogitTest {
         scripts.assertRight(fit);
 
         assertThat(guided).isLessThan(consortium.joinedSums - guided);
+    }
+
+    /** Last month's balance nearly repeats this month's, so noise moves their slopes in opposite ways, and hardly the intercept. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void aFitOnLongTailedAmountsThatNearlyRepeatIsWithinItsStatedError(int seed) throws InterruptedException {
+        Random draws = new Random(seed);
+        Matrix logs = table(4, (_, _) -> draws.nextGaussian());
+        MemoryConsortium book = new MemoryConsortium()
+                .atLenders(
+                        "X",
+                        table(6, (row, col) -> 9000 * Math.exp(logs.get(row, col / 2) + 0.1 * draws.nextGaussian())))
+                .atLenders(
+                        "y",
+                        table(
+                                1,
+                                (row, _) -> logs.get(row, 0) - logs.get(row, 3) + 2 * draws.nextGaussian() > 2 ? 1 : 0))
+                .atPartner(
+                        "Z",
+                        table(2, (row, col) -> 700 * Math.exp(logs.get(row, 2 + col) + 0.5 * draws.nextGaussian())))
+                .optingIn(DEALER);
+        book.noise = 2e-10;
+        Scripts fits = new Scripts(book, "W = cbind(read('X'), read('Z')); y = read('y')\n");
+        String fit = "[B, left, gradients] = fitLogit(W, y, errors = " + (seed % 2 == 0 ? "TRUE)" : "FALSE)");
+
+        JobResult.Output found = fits.result(fit, Scripts.STEPPED).outputs().getFirst();
+
+        assertThat(RelativeError.of(fits.pooled(fit), found.value())).isLessThan(found.estimatedError());
+        assertThat(book.joinedSums).isLessThan(40);
     }
 
     @Test
