@@ -1,9 +1,11 @@
 package org.larkspur.coordinator.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +18,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.LogitGradient;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.testing.KnownIssue;
 
 /** The planner's and the accuracy check's part in logits on two sites' columns, against sums that have the protocol's noise. */
 class JoinedLogitTest {
@@ -168,6 +171,27 @@ class JoinedLogitTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
     void aFitOnLongTailedAmountsThatNearlyRepeatIsWithinItsStatedError(int seed) throws InterruptedException {
+        Scripts fits = longTailedBook(seed);
+        String fit = "[B, left, gradients] = fitLogit(W, y, errors = " + (seed % 2 == 0 ? "TRUE)" : "FALSE)");
+
+        JobResult.Output found = fits.result(fit, Scripts.STEPPED).outputs().getFirst();
+
+        assertThat(RelativeError.of(fits.pooled(fit), found.value())).isLessThan(found.estimatedError());
+        assertThat(fits.consortium().joinedSums).isLessThan(40);
+    }
+
+    @Test
+    @KnownIssue(value = "J10: the slopes of long-tailed near copies are refused", symptom = "rounding alone")
+    void slopesThatAreRightToNineDigitsAreVouchedFor() throws InterruptedException {
+        String fit = "[B, left, gradients] = fitLogit(W, y); B = B[1:6, ]";
+        Scripts fits = longTailedBook(1);
+        Matrix unchecked = fits.run(fit, new RunOptions(1e-6, Map.of("loops", "step")));
+        assertThat(RelativeError.of(fits.pooled(fit), unchecked)).isLessThan(1e-9);
+
+        assertThatNoException().isThrownBy(() -> longTailedBook(1).run(fit));
+    }
+
+    private static Scripts longTailedBook(int seed) {
         Random draws = new Random(seed);
         Matrix logs = table(4, (_, _) -> draws.nextGaussian());
         MemoryConsortium book = new MemoryConsortium()
@@ -184,13 +208,7 @@ class JoinedLogitTest {
                         table(2, (row, col) -> 700 * Math.exp(logs.get(row, 2 + col) + 0.5 * draws.nextGaussian())))
                 .optingIn(DEALER);
         book.noise = 2e-10;
-        Scripts fits = new Scripts(book, "W = cbind(read('X'), read('Z')); y = read('y')\n");
-        String fit = "[B, left, gradients] = fitLogit(W, y, errors = " + (seed % 2 == 0 ? "TRUE)" : "FALSE)");
-
-        JobResult.Output found = fits.result(fit, Scripts.STEPPED).outputs().getFirst();
-
-        assertThat(RelativeError.of(fits.pooled(fit), found.value())).isLessThan(found.estimatedError());
-        assertThat(book.joinedSums).isLessThan(40);
+        return new Scripts(book, "W = cbind(read('X'), read('Z')); y = read('y')\n");
     }
 
     @Test
