@@ -2,7 +2,7 @@
 
 Component: testing. Status: record.
 
-The README and seventeen pages went from 23786 words to 20794, by `wc -w`. The aim was 4,500 fewer, and it was missed: what remains of python.md, language.md and errors.md is nearly all arguments, results and remedies.
+The README and seventeen pages went from 23786 words to 20818, by `wc -w`. The aim was 4,500 fewer, and it was missed: what remains of python.md, language.md and errors.md is nearly all arguments, results and remedies.
 Most of the open points of [7966](7966-a-first-reading-of-the-manual.md) on these pages are mended. Commit `455dfd9e2` has the old text, including every rewrite's thresholds, which the named classes also have.
 
 **Wrong.** limitations.md said that standard errors are NaN beside a rare pair of levels, where they are now approximate. python.md called `log_loss` and `brier` exact without saying there that thin bins make them NaN ([8000](8000-an-outcome-in-a-scores-bands.md)).
@@ -24,7 +24,6 @@ Most of the open points of [7966](7966-a-first-reading-of-the-manual.md) on thes
 | Workers | After three failures of one scan, the site scans by itself for 60 s |
 | Large requests | For each minute that an analyst has no room, the one who holds most loses the oldest of several open requests |
 | Ports | Up to half of the API's connections are for open requests. Without a certificate: 512 callers at the port for sites, 128 at the ledger's and 128 at a partner's. A site's `http` port: 256 active, 256 waiting, 30 s of silence and 16 KiB of headers |
-| Stored replies | 256 MiB for an attempt, and 8 GiB in all. No job fails for this |
 | The log for a coordinator that catches up | 1 GiB more than the database, while 256 MiB of disk are free. Beyond that, or after 60 s without progress, the transfer starts again |
 | A boundary log | 9,000 recorded losses. Its archive counts as failing after 30 s on one file |
 | The accuracy check's search for pure rounding | A run's first million cells, and then aggregates of up to 4,096 |
