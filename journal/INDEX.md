@@ -1060,3 +1060,4 @@
 - [7966](7966-a-first-reading-of-the-manual.md) 7966: A first reading of the manual, by a modeller and a data owner *(record)*
 - [7967](7967-what-the-shorter-manual-lost.md) 7967: What the shorter manual lost *(record)*
 - [8801](8801-the-quick-tests.md) The quick tests
+- [8961](8961-a-second-cut-of-the-operators-pages.md) 8961: A second cut of the operators' pages *(record)*
