@@ -1061,3 +1061,4 @@
 - [7967](7967-what-the-shorter-manual-lost.md) 7967: What the shorter manual lost *(record)*
 - [8801](8801-the-quick-tests.md) The quick tests
 - [8960](8960-the-analysts-pages-shortened.md) 8960: The analyst's pages, shortened *(record)*
+- [8961](8961-a-second-cut-of-the-operators-pages.md) 8961: A second cut of the operators' pages *(record)*
