@@ -91,6 +91,7 @@
 - [6803](6803-the-planner-knows-the-widest-table.md) The planner knows the widest table
 - [7703](7703-what-explain-says-of-wide-jobs.md) What `explain` says of wide jobs
 - [8201](8201-a-solvers-passes.md) What makes a solver's passes
+- [8962](8962-each-rewrites-condition.md) Each rewrite's full condition
 
 ## The accuracy check, and loops that run ahead (`accuracy`)
 
