@@ -136,9 +136,10 @@ class Analysts:
             list(clients.map(self._revisit, [order for order in self._record.orders if order.job_id]))
 
     def forgo_resuming(self) -> None:
-        """Cancels the jobs that failed for want of a site. That frees their replies and versions, and must not change their ends."""
+        """Cancels the jobs that could still be resumed. That frees their replies and versions, and must not change their ends."""
+        resumed = {order.resumes.job_id for order in self._record.orders if order.resumes}
         with ThreadPoolExecutor(8) as clients:
-            list(clients.map(self.cancel, self.failed_for_a_site()))
+            list(clients.map(self.cancel, [order for order in self.failed_for_a_site() if order.job_id not in resumed]))
             list(clients.map(self._revisit, self.failed_for_a_site()))
 
     def abandon(self) -> None:

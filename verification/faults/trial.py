@@ -91,10 +91,7 @@ class Trial:
             try:
                 broken = "recovers" in findings.violations
                 analysts.finish(SECONDS_AFTER_A_BREAKDOWN if broken else self.book.size.patience)
-                await_idle(watch, cluster, memory.IDLE_UNASKED)
-                record.left_unasked = dict(record.last)
-                analysts.forgo_resuming()
-                await_idle(watch, cluster)
+                settle(watch, cluster, analysts, record)
                 with suppress(TimeoutError):
                     eventually(lambda: not any(watch.stored_replies().values()), SETTLING_SECONDS, "replies to go")
                 record.stored_replies = watch.stored_replies()
@@ -121,7 +118,16 @@ class Trial:
         }
 
 
-def await_idle(watch: Watch, cluster: Cluster, idle: dict[str, int] = memory.IDLE) -> None:
+def settle(watch: Watch, cluster: Cluster, analysts: Analysts, record: Record) -> None:
+    """Reads the gauges before any failed job is cancelled, and again afterwards."""
+    _await_idle(watch, cluster, memory.IDLE_UNASKED if analysts.failed_for_a_site() else memory.IDLE)
+    record.left_unasked = dict(record.last)
+    if analysts.failed_for_a_site():
+        analysts.forgo_resuming()
+        _await_idle(watch, cluster, memory.IDLE)
+
+
+def _await_idle(watch: Watch, cluster: Cluster, idle: dict[str, int]) -> None:
     """Reads the gauges once the sites have let go of everything, or have had their time."""
     with suppress(TimeoutError):
         eventually(lambda: _idle(watch, cluster, idle), SETTLING_SECONDS, "the sites to let go")

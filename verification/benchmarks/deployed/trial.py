@@ -16,7 +16,7 @@ from ...faults.checks.findings import Findings
 from ...faults.record import Fault, Publication, Record, Skew
 from ...faults.sizes import SIZES
 from ...faults.stage import Stage
-from ...faults.trial import await_idle
+from ...faults.trial import settle
 from ...faults.watch import ANONYMOUS, Watch
 from .deployment import Deployment
 
@@ -62,8 +62,7 @@ def record_load(options: argparse.Namespace, book: Book) -> int:
         time.sleep(ANCHOR_GAP_SECONDS)
     stage.await_fresh_results()
     analysts.finish(book.size.patience)
-    analysts.forgo_resuming()
-    await_idle(watch, deployment)
+    settle(watch, deployment, analysts, record)
     (options.folder / "anchors.json").write_text(json.dumps(_read_anchors(deployment, record)))
     (options.folder / "record.pickle").write_bytes(pickle.dumps(record))
     return 0
