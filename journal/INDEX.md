@@ -40,6 +40,8 @@
 - [6002](6002-where-the-time-goes.md) Where the time goes, now that the burst ends *(superseded by [7940](7940-where-the-time-goes.md))*
 - [7302](7302-where-a-lenders-time-goes.md) Where a lender's time goes *(record)*
 - [7940](7940-where-the-time-goes.md) Where the time goes *(record)*
+- [8301](8301-how-a-real-lender-was-measured.md) How a real lender was measured, and what is left *(record)*
+- [8803](8803-one-lender-of-16-threads.md) One lender of 16 threads, which reads from its disk *(record)*
 
 ## The language (`language`)
 
@@ -256,6 +258,7 @@
 - [7202](7202-why-a-solver-made-hundreds-of-passes.md) Why a solver made hundreds of passes, and why one repeated its trips
 - [7300](7300-runs-are-compared-by-place.md) The runs' aggregates are compared by their place in the script
 - [7802](7802-E50-a-tie-of-zero-eigenvalues.md) E50: a tie of zero eigenvalues passes by luck *(superseded in part by [8800](8800-tied-vectors-are-turned.md))*
+- [8200](8200-products-from-the-span.md) A solver's products follow from its first few
 - [8800](8800-tied-vectors-are-turned.md) E50: tied vectors are turned
 
 ## A site's scan and its kernels (`scan`)
@@ -317,6 +320,8 @@
 - [6202](6202-a-solvers-table-and-sample.md) A solver's table and sample stay its own
 - [6305](6305-a-second-reading-of-the-shared-tables.md) A second reading of the shared tables *(record)*
 - [7301](7301-sums-from-shared-summaries.md) Means and deviations from shared summaries
+- [8300](8300-one-reader-for-wide-curves.md) One reader for wide curves
+- [8302](8302-preparing-along-the-row.md) Preparing along the row
 
 ## Disclosure rules and policies (`disclosure`)
 
@@ -415,6 +420,9 @@
 - [7401](7401-one-rule-for-two-columns-bins.md) One rule for two columns' bins
 - [7402](7402-a-shape-is-judged-once.md) A sum's shape is judged once
 - [7900](7900-probing-the-new-rules.md) Probing the rules for versions, products and cut-offs *(record)*
+- [8000](8000-an-outcome-in-a-scores-bands.md) An outcome is counted in a score's bands, and a refused sum is estimated
+- [8001](8001-rare-levels-have-one-host.md) Rare levels join a common level at one end
+- [8002](8002-K73-J9-changed-defaults-and-a-partner.md) The secret count knows a version's new loans, but not its other changes *(record)*
 
 ## The library and the Python client (`library`)
 
@@ -584,6 +592,8 @@
 - [7500](7500-J3-J6-a-graded-count-in-each-pass.md) A graded secret count in each pass (J3, J6)
 - [7501](7501-weights-and-a-hessian-by-one-multiplication.md) Weights and a Hessian, by one shared multiplication
 - [7502](7502-the-first-timing-of-a-joined-fit.md) The first timing of a joined fit, which misses its targets *(record)*
+- [8400](8400-J7-J8-two-suspected-leaks-of-joins.md) Two suspected leaks of joins are real (J7, J8) *(record)*
+- [8401](8401-where-a-joined-fit-waited.md) Where a joined fit waited
 
 ## Reading an owner's files (`import`)
 
@@ -697,6 +707,7 @@
 - [3905](3905-T37-a-hung-archive-kept-an-upgraded-site-down.md) T37: A hung archive kept an upgraded site down
 - [3906](3906-T38-a-flipped-digit-in-the-served-ranges.md) T38: A flipped digit in the served ranges refused every masked product
 - [7000](7000-rolling-books.md) A version serves once it has cover, and each view has its own
+- [8100](8100-a-version-serves-some-cuts.md) A version serves some of a view's cuts
 
 ## Spark workers (`workers`)
 
@@ -806,6 +817,8 @@
 - [7701](7701-answers-are-added-as-they-arrive.md) Answers are added as they arrive
 - [7702](7702-short-jobs-go-first.md) Short jobs go first
 - [7801](7801-progress-that-is-known.md) Progress only where it is known
+- [8500](8500-where-a-mean-waits.md) Where a submission and a mean wait
+- [8501](8501-a-busy-leader-of-100-sites.md) A busy leader of 100 sites
 
 ## The ledger and its replicas (`ledger`)
 
@@ -908,6 +921,7 @@
 - [5340](5340-four-holes-in-the-ledgers-id-and-the-holders-lists.md) Four holes in the ledger's id and the lists of holders
 - [6200](6200-a-job-says-whom-it-leaves-out.md) A job says whom it leaves out
 - [6800](6800-a-forgotten-holder-outlasts-its-last-witness.md) A forgotten holder outlasts the one site that remembers it
+- [8502](8502-a-snapshot-with-memory.md) A leader that is put back with its memory
 
 ## Access, logs and operation (`operations`)
 
@@ -965,6 +979,7 @@
 - [3902](3902-M11-doctor-passed-checks-that-it-had-not-made.md) M11: `doctor` passed checks that it had not made
 - [3907](3907-M13-an-upgrade-step-left-a-revoked-key-in.md) M13: An upgrade step left a revoked key in
 - [4254](4254-M24-doctor-passed-beside-a-refused-leader.md) M24: `doctor` passed at the followers of a leader that served nothing
+- [8802](8802-an-old-client-on-new-sites.md) The client and policy of 0.3.0, on a new cluster *(record)*
 
 ## Tests and reviews (`testing`)
 
@@ -1042,3 +1057,4 @@
 - [7965](7965-internals-in-plain-words.md) The pages on internals and fault tests, in plain words *(record)*
 - [7966](7966-a-first-reading-of-the-manual.md) 7966: A first reading of the manual, by a modeller and a data owner *(record)*
 - [7967](7967-what-the-shorter-manual-lost.md) 7967: What the shorter manual lost *(record)*
+- [8801](8801-the-quick-tests.md) The quick tests

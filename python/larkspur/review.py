@@ -13,6 +13,7 @@ from ._library import Call, unpacked
 from ._ranking import Bands
 from ._segments import Segment, in_each, segments_of
 from ._snapshot import restarting
+from ._spread import Spread
 from .client import connect
 from .job import Result
 from .validation import Validation
@@ -57,13 +58,24 @@ def cutoffs(
     wanted = None if at is None else _probabilities(at)
     snapshot = model._snapshot()
 
-    def curve_of(call: Call) -> _Curve:
+    def curve_of(call: Call) -> _Curve | None:
         call.require_number("exposure", exposure)
         args = {"measure": "bands", "bins": FINEST, "exposure": call.column("exposure", exposure)}
-        return _Curve.of(model._measure(call, y, args), exposure)
+        try:
+            return _Curve.of(model._measure(call, y, args), exposure)
+        except errors.ScriptError:
+            # A month that has only just been lent has no defaults.
+            if by and unpacked(model._measure(call, y, {"measure": "means"})["means"])[0, 0] in (0, 1):
+                return None
+            raise
 
     segments = segments_of(snapshot, X, by, where) if by else [Segment("all", where)]
-    curves = in_each([Call(snapshot, X, segment.where) for segment in segments], curve_of)
+    found = dict(zip(segments, in_each([Call(snapshot, X, segment.where) for segment in segments], curve_of), strict=True))
+    segments, curves = [segment for segment in found if found[segment]], [curve for curve in found.values() if curve]
+    if not curves:
+        raise ValueError(f"no segment of '{by}' has both classes of '{y}'")
+    if of_one_class := [segment.label for segment in found if not found[segment]]:
+        _arguments.warn(f"left out the segments that have only one class of '{y}': {', '.join(of_one_class)}")
     lines = [
         ({"segment": segment.label} if by else {}) | {"wanted": one} | curve.line_at(_edge_for(one, curve, curves))
         for segment, curve in zip(segments, curves, strict=True)
@@ -91,7 +103,7 @@ class _Curve:
         if len(bands.upper) < 2:
             raise errors.TooFewRows(
                 "some lender has too few rows of each class to count them on both sides of any cut-off",
-                "Widen `where`, leave out `by`, or leave out small lenders. After a publication only the rows that changed may count.",
+                "Widen `where`, leave out `by`, or leave out small lenders. An owner can also declare the label an outcome.",
             )
         slack = unpacked(result["counts 0"])[0, -1] if is_counted else math.nan
         amounts = {"expected_loss": np.cumsum(bands.counts * bands.scores)}
@@ -102,6 +114,8 @@ class _Curve:
                 raise errors.CrossSiteRows(f"'{exposure}' cannot be summed by a score of both sides' columns", "Leave out `exposure`.")
             names = "exposure", "expected_loss", "exposure_error", "expected_loss_error"
             amounts = dict(zip(names, unpacked(result["exposures"]).T, strict=True))
+        if "spread" in result:
+            amounts |= _estimated_losses(Spread(*unpacked(result["spread"]).T), bands, amounts)
         return _Curve(bands.upper[:-1], np.cumsum(bands.counts), np.cumsum(bands.events), slack, amounts)
 
     def line_at(self, edge: float) -> dict[str, float]:
@@ -115,6 +129,16 @@ class _Curve:
             "approval_rate_error": self.slack / self.rows[-1],
             "bad_rate_error": self.slack * (1 + rate) / (approved - self.slack),
         } | {name: totals[at] for name, totals in self.amounts.items()}
+
+
+def _estimated_losses(spread: Spread, bands: Bands, amounts: dict[str, Matrix]) -> dict[str, Matrix]:
+    losses, error = spread.sums_of_lowest(np.cumsum(bands.counts))
+    if "exposure" in amounts:
+        # The large loans may lie at either end of their band.
+        means, exposures = np.diff(losses, prepend=0) / bands.counts, np.diff(amounts["exposure"], prepend=0)
+        reach = np.maximum(means - np.maximum(bands.lower, 0), np.minimum(bands.upper, 1) - means)
+        losses, error = np.cumsum(exposures * means), np.cumsum(np.abs(exposures) * reach) + amounts["expected_loss_error"]
+    return {"expected_loss": losses, "expected_loss_error": error + amounts["expected_loss_error"]}
 
 
 def _probabilities(at: float | Sequence[float]) -> list[float]:

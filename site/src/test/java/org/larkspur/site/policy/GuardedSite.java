@@ -36,6 +36,7 @@ import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.StoreSettings;
+import org.larkspur.site.store.WantedView;
 
 /** A store, its gate and the part rule, under a policy that needs approvals. The scripts' own screens are left out. */
 final class GuardedSite implements AutoCloseable {
@@ -134,8 +135,19 @@ final class GuardedSite implements AutoCloseable {
 
     /** The one that a job with a cohort on these columns would pin. */
     Snapshot versionFor(String... declared) {
-        Set<String> views = Stream.of(declared).map(name -> LOANS + "." + name).collect(Collectors.toSet());
+        Set<WantedView> views = Stream.of(declared)
+                .map(name -> LOANS + "." + name)
+                .map(WantedView::allOf)
+                .collect(Collectors.toSet());
         try (Pin pin = store.pinAnswering(_ -> views, Set.of(LOANS))) {
+            return pin.snapshot();
+        }
+    }
+
+    /** The one that a job would pin whose cohort tests these cuts. */
+    Snapshot versionAt(String column, Double... cuts) {
+        Set<WantedView> demands = Set.of(new WantedView(LOANS + "." + column, Optional.of(List.of(cuts)), false));
+        try (Pin pin = store.pinAnswering(_ -> demands, Set.of(LOANS))) {
             return pin.snapshot();
         }
     }
