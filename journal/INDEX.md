@@ -1057,4 +1057,5 @@
 - [7965](7965-internals-in-plain-words.md) The pages on internals and fault tests, in plain words *(record)*
 - [7966](7966-a-first-reading-of-the-manual.md) 7966: A first reading of the manual, by a modeller and a data owner *(record)*
 - [7967](7967-what-the-shorter-manual-lost.md) 7967: What the shorter manual lost *(record)*
+- [8600](8600-the-record-against-the-promises.md) The record against the promises of 0.4.0 *(record)*
 - [8801](8801-the-quick-tests.md) The quick tests
