@@ -41,10 +41,11 @@ def segments_of(snapshot: Snapshot, dataset: str, by: str, where: str | None = N
     elif variable.kind == "boolean":
         tests = {"False": f"not {name}", "True": name}
     else:
-        cuts = _cuts_up_to_the_last_row(snapshot, dataset, variable, within, newest)
+        cuts, beyond = _cuts_about_the_last_row(snapshot, dataset, variable, within, newest)
         tests = {f"before {cuts[0]}".replace('"', ""): f"{name} < {cuts[0]}"}
-        tests |= {low.strip('"'): f"{name} >= {low} and {name} < {high}" for low, high in pairwise(cuts)}
-        tests[cuts[-1].strip('"')] = f"{name} >= {cuts[-1]}"
+        # Left open, the last segment could be read from a newer version, with rows of a later one that is not yet served.
+        tests |= {low.strip('"'): f"{name} >= {low} and {name} < {high}" for low, high in pairwise(cuts + beyond[:1])}
+        tests.setdefault(cuts[-1].strip('"'), f"{name} >= {cuts[-1]}")
     tests["(missing)"] = f"isna({name})"
     calls = [Call(snapshot, dataset, within(test)) for test in tests.values()]
     held = zip(tests, calls, in_each(calls, partial(counting, newest=newest)), strict=True)
@@ -64,17 +65,21 @@ def newest_period(snapshot: Snapshot, dataset: str) -> str:
             "Give the cohort as a filter"
         )
     variable = selection.variable(dates[0])
-    return f"{variable.expression} >= {_cuts_up_to_the_last_row(snapshot, dataset, variable, str, True)[-1]}"
+    cuts, _ = _cuts_about_the_last_row(snapshot, dataset, variable, str, True)
+    return f"{variable.expression} >= {cuts[-1]}"
 
 
-def _cuts_up_to_the_last_row(snapshot: Snapshot, dataset: str, variable: Variable, within: Callable[[str], str], newest: bool) -> list[str]:
-    """A series of dates runs years ahead of the rows."""
+def _cuts_about_the_last_row(
+    snapshot: Snapshot, dataset: str, variable: Variable, within: Callable[[str], str], newest: bool
+) -> tuple[list[str], list[str]]:
+    """Those up to it, and those beyond. A series of dates runs years ahead of the rows."""
 
     def is_beyond(cut: str) -> bool:
         return rows_in(counting(Call(snapshot, dataset, within(f"{variable.expression} >= {cut}")), newest)) == 0
 
     cuts = _cuts_of(snapshot, dataset, variable)
-    return cuts[: max(1, bisect.bisect_left(cuts, True, key=is_beyond))]
+    end = max(1, bisect.bisect_left(cuts, True, key=is_beyond))
+    return cuts[:end], cuts[end:]
 
 
 def _cuts_of(snapshot: Snapshot, dataset: str, variable: Variable) -> list[str]:

@@ -54,6 +54,10 @@ def _note(dates: Mapping[str, date | None]) -> None:
         known[site] = day and before and min(day, before)
 
 
+def as_text(dates: Mapping[str, date | None]) -> dict[str, str | None]:
+    return {site: day and day.isoformat() for site, day in dates.items()}
+
+
 def _dated(call: Callable[[], T]) -> T:
     """A frame has the dates in `attrs`, as text, since pandas writes those as JSON. A model keeps those of its fit."""
     dates: dict[str, date | None] = {}
@@ -64,7 +68,7 @@ def _dated(call: Callable[[], T]) -> T:
         _AS_OF.reset(outer)
     _note(dates)
     if hasattr(result, "attrs"):
-        result.attrs["as_of"] = {site: day and day.isoformat() for site, day in dates.items()}
+        result.attrs["as_of"] = as_text(dates)
     elif is_dataclass(result):
         vars(result)["as_of"] = dates
     return cast(T, result)

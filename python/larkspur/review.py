@@ -12,7 +12,7 @@ from ._labels import Matrix, table
 from ._library import Call, unpacked
 from ._ranking import Bands
 from ._segments import Segment, in_each, segments_of
-from ._snapshot import restarting
+from ._snapshot import as_text, restarting
 from ._spread import Spread
 from .client import connect
 from .job import Result
@@ -83,7 +83,10 @@ def cutoffs(
     ]
     if moved := dict.fromkeys(f"{line['wanted']:g} to {line['cutoff']:g}" for line in lines if line["wanted"] != line["cutoff"]):
         _arguments.warn(f"cut-offs were moved to edges at which the sites can count: {', '.join(moved)}")
-    return table({name: [line[name] for line in lines] for name in lines[0]}, range(len(lines)))
+    frame = table({name: [line[name] for line in lines] for name in lines[0]}, range(len(lines)))
+    if by and hasattr(frame, "attrs"):
+        frame.attrs["as_of_each"] = {segment.label: as_text(segment.as_of) for segment in segments}
+    return frame
 
 
 @dataclass(frozen=True)
