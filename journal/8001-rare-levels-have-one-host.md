@@ -15,7 +15,7 @@ Rare levels that are too few together joined the common level nearest to the fir
 | **The last, or the first if gaps or the first level are among them** | chosen. Only a pool that begins in the middle changes, and at most the two outer common levels can chain (C48) |
 
 **The price.** A rare grade in the middle joins the last. A model with a bin of the old kind loses its exact sums.
-And sums from before and after the upgrade can differ by one lender's few rare rows, which the changelog says. No rule that parts the two levels can keep the old pools.
+And sums from before and after the upgrade can differ by one lender's few rare rows, which the changelog says (X20, [8900](8900-a-check-of-segments-and-bands.md)). No rule that parts the two levels can keep the old pools.
 
 ## `check` and a cohort's classes
 

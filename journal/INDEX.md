@@ -425,6 +425,7 @@
 - [8000](8000-an-outcome-in-a-scores-bands.md) An outcome is counted in a score's bands, and a refused sum is estimated
 - [8001](8001-rare-levels-have-one-host.md) Rare levels join a common level at one end
 - [8002](8002-K73-J9-changed-defaults-and-a-partner.md) The secret count knows a version's new loans, but not its other changes *(record)*
+- [8900](8900-a-check-of-segments-and-bands.md) A check of the rules for segments and for a score's bands *(record)*
 
 ## The library and the Python client (`library`)
 

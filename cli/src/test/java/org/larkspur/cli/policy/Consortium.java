@@ -1,7 +1,11 @@
 package org.larkspur.cli.policy;
 
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -16,6 +20,7 @@ import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.groups.GroupList;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.algebra.library.Model;
 import org.larkspur.algebra.library.Procedures;
 import org.larkspur.language.Demand;
 import org.larkspur.language.Execution;
@@ -47,6 +52,23 @@ final class Consortium {
                             answers.stream().map(own -> own.get(i)).toList()));
         }
         return (Progress.Finished) progress;
+    }
+
+    /** Both jobs of a ridge regression. Its model is given as a coordinator would hand it on. */
+    static String ridge(String columns, String label, double alpha, Lender lender) {
+        Map<String, Object> args = new HashMap<>(Map.of("data", "loans", "columns", columns, "label", label));
+        args.put("model", modelOf(run("prepare", args, List.of(lender)), lender));
+        args.put("alpha", alpha);
+        return modelOf(run("ridge", args, List.of(lender)), lender);
+    }
+
+    private static String modelOf(Progress.Finished job, Lender lender) {
+        SequencedMap<String, Matrix> parts = new LinkedHashMap<>();
+        job.outputs().stream()
+                .filter(output -> output.name().startsWith(Model.OUTPUTS))
+                .forEach(output -> parts.put(output.name(), output.value()));
+        List<String> sites = List.of(lender.holding().site().name());
+        return new Model(Optional.of(new Model.Origin("fit", true, Optional.empty(), sites)), parts).text();
     }
 
     private static void combine(Demand demand, List<Answer> answers) {

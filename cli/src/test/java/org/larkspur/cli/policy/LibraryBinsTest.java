@@ -163,6 +163,18 @@ class LibraryBinsTest {
                 .isEqualTo(4);
     }
 
+    /** Release 0.3.0 summed the one boat with the flats, its nearest common level. */
+    @Test
+    @KnownIssue(value = "X20: the upgrade from 0.3.0 gives a rare level another host", symptom = "the flats alone")
+    void aRareLevelKeepsTheHostThatTheLastReleaseGaveIt() throws IOException {
+        home = row -> row == 0 ? 1 : 2 + random.nextInt(4);
+        Lender north = open("north", 2000);
+
+        assertThat(incomeIn(test(LOANS.select(2), BinaryOp.EQUAL, 3), north))
+                .as("the flats alone")
+                .isInstanceOf(Refusal.class);
+    }
+
     @Test
     void aBatchWithAFewDefaultsWaitsAndStopsNoModel() throws IOException {
         Lender north = open("north", 3000);

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +28,7 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.cli.policy.Lender.Loan;
 import org.larkspur.site.policy.JobScript;
+import org.larkspur.testing.KnownIssue;
 
 /** A site counts a few defaults in a band of a model's score only if they are a declared outcome, and only for the script that blurs them. */
 class ScoreBandsTest {
@@ -105,6 +108,38 @@ class ScoreBandsTest {
 
         assertThat(lender.holding().rows()).isEqualTo(book.size());
         assertThat(sum("validate", LOW.zip(BinaryOp.AND, BAD))).isInstanceOf(Refusal.class);
+    }
+
+    /** The two books differ in which of two borrowers has defaulted. One is the only default among the 750 lowest debts. */
+    @Test
+    @KnownIssue(
+            value = "X19: a band without defaults loses its edge, which no blur hides",
+            symptom = "edges of the bands")
+    void theEdgesDoNotTellOneDefaultFromNone() throws IOException {
+        assertThat(edgesWithADefaultAt(0)).as("edges of the bands").isEqualTo(edgesWithADefaultAt(2001));
+    }
+
+    private List<Double> edgesWithADefaultAt(int one) throws IOException {
+        for (int row = 0; row < 3000; row++) {
+            int bad = row == one || (row >= 750 && row % 20 == 0) ? 1 : 0;
+            book.put(
+                    (long) row,
+                    new Loan(row, 20_000 + 10.0 * row + 7 * (row % 11), row + 0.5, row % 6, 12 * (1 + row % 7), bad));
+        }
+        if (lender != null) {
+            lender.close();
+        }
+        lender = new Lender(root.resolve("north" + one), 50, "", "\"bad\"", new TreeMap<>(book));
+        Map<String, Object> args = new HashMap<>(Map.of("data", "loans", "columns", "debt, months", "label", "bad"));
+        args.putAll(Map.of(
+                "model", Consortium.ridge("debt, months", "income", 1, lender), "measure", "bands", "bins", 100L));
+        Matrix bands = Consortium.run("validate", args, List.of(lender))
+                .outputs()
+                .getFirst()
+                .value();
+        return IntStream.range(0, bands.rows() / 2)
+                .mapToObj(band -> bands.get(band, 1))
+                .toList();
     }
 
     private void open(String outcomes) throws IOException {
