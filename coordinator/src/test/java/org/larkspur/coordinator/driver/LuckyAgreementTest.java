@@ -160,9 +160,25 @@ class LuckyAgreementTest {
                 .isZero();
     }
 
+    /** Its left vector may have either sign, and on a matrix's longer side any direction that the other vectors leave. */
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "[U, S, V] = svd(t(X) %*% cbind(X[, 2:3], X[, 2])); B = U %*% t(V)",
+                "[U, S, V] = svd(t(X) %*% cbind(X[, 2:3], 0 * x)); B = U[, 3]",
+                "[U, S, V] = svd(t(cbind(X[, 2:3], X[, 2])) %*% cbind(X, x ^ 2)); B = U",
+                "[U, S, V] = svd(t(cbind(X[, 1:2], 0 * x)) %*% cbind(X[, 2:3], 0 * x, 0 * x)); B = abs(V[, 3])"
+            })
+    void aVectorOfASingularValueOfZeroIsRefused(String script) {
+        assertThat(returned(script)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[U, S, V] = svd(t(X) %*% cbind(X[, 2:3], X[, 2])); B = cbind(U %*% t(U), abs(U), V)",
+                "[U, S, V] = svd(G[1:4, ]); B = cbind(t(V) %*% V, abs(U), U %*% S %*% t(V))",
+                "[U, S, V] = svd(G[1:4, 1:4]); B = U",
                 "[L, V] = eigen(G); B = V[, 3:5]",
                 "[L, V] = eigen(G); B = V[, 1:2] %*% t(V[, 1:2])",
                 "[L, V] = eigen(G + diag(matrix(1, 5, 1))); B = V %*% diag(1 / sqrt(L)) %*% t(V)",

@@ -97,7 +97,8 @@ public final class Spectra {
                 Cellwise.zip(BinaryOp.MULTIPLY, right, signs));
     }
 
-    private static Matrix signs(Matrix vectors) {
+    /** For each column, the sign of its first large component. */
+    public static Matrix signs(Matrix vectors) {
         return Cellwise.tabulate(1, vectors.cols(), (_, col) -> {
             double largest = 0;
             for (int row = 0; row < vectors.rows(); row++) {
