@@ -1,6 +1,7 @@
 package org.larkspur.cli.links;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Answer;
@@ -33,6 +36,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.coordinator.federation.Availability;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.Hub;
+import org.larkspur.coordinator.federation.PinnedVersionLost;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.joint.AdditiveShare;
@@ -200,6 +204,27 @@ class MaskedTriesTest {
         }
         assertThat(world.finish(wide)).contains(MET);
         assertThat(world.finish(narrow)).contains(MET);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anErasureEndsTheProductWhoseTryItCutsShort(boolean atThePartner) throws Exception {
+        linkIsDown = true;
+        failsSlowly = true;
+        Future<List<Answer>> product = askForTheProduct(world.hub());
+        while (slowFailures.size() < 2) {
+            tick();
+        }
+        List<Connection> links = List.copyOf(world.connections);
+
+        (atThePartner ? world.partner : world.lender1).eraseAllBut(1);
+        failsSlowly = false;
+        slowFailures.forEach(share -> share.completeExceptionally(new PeerLost(Optional.empty())));
+        pass(5);
+
+        assertThat(product).isDone();
+        assertThatThrownBy(() -> world.finish(product)).isInstanceOf(PinnedVersionLost.class);
+        assertThat(world.connections).isEqualTo(links);
     }
 
     private Future<List<Answer>> askForTheProduct(Hub hub) throws Exception {

@@ -111,22 +111,16 @@ final class Attempts {
         this.clock = clock;
     }
 
-    /**
-     * A job on an erased version hears at its next step that it is gone.
-     *
-     * @return whether it cut a step short, which will then get no reply
-     */
-    synchronized boolean erase(Runnable forgetVersions) {
+    /** A job on an erased version hears that it is gone when it next asks. */
+    synchronized void erase(Runnable forgetVersions) {
         forgetVersions.run();
         List<DataVersion> held = store.versions();
         claims.keepOnly(held);
-        List<AttemptId> over = leases.keySet().stream()
+        leases.keySet().stream()
                 .filter(attempt ->
                         !held.contains(leases.get(attempt).snapshot().version().whole()))
-                .toList();
-        boolean owesReplies = over.stream().anyMatch(attempt -> suspects.hasStepInHand(attempt.job()));
-        over.forEach(this::end);
-        return owesReplies;
+                .toList()
+                .forEach(this::end);
     }
 
     synchronized boolean any() {
@@ -173,7 +167,7 @@ final class Attempts {
         }
         if (attempt.number() > 1) {
             // The last attempt may have lost its leader, and this one must not wait for the room that it holds.
-            end(new AttemptId(attempt.job(), attempt.number() - 1));
+            abandon(new AttemptId(attempt.job(), attempt.number() - 1));
         }
         Lease lease = leases.get(attempt);
         if (lease == null && leases.size() >= MAX_ATTEMPTS) {
@@ -395,7 +389,7 @@ final class Attempts {
 
     synchronized void close(long term, AttemptId attempt) {
         if (leads(term)) {
-            end(attempt);
+            abandon(attempt);
         }
     }
 
@@ -433,6 +427,12 @@ final class Attempts {
                     lease.handOver(store.pin(lease.snapshot().version()).orElseThrow(), lease.script()));
         }
         return term > 0 && term == fence.term();
+    }
+
+    /** Ends the attempt at a leader's word. */
+    private void abandon(AttemptId attempt) {
+        Optional.ofNullable(leases.get(attempt)).ifPresent(Lease::abandon);
+        end(attempt);
     }
 
     private void end(AttemptId attempt) {

@@ -83,13 +83,8 @@ public final class Gateway implements AutoCloseable {
         store.ledger()
                 .announceBy(() -> calls.values().forEach(call -> call.session().published()));
         store.onErase(forgetVersions -> {
-            boolean mayExchange = joins.isPresent() && attempts.any();
-            boolean owesReplies = attempts.erase(forgetVersions);
+            attempts.erase(forgetVersions);
             evaluator.workMemory().forgetWhatRowsGave();
-            if (owesReplies || mayExchange) {
-                // On a new link the leader asks again for all that it is owed.
-                calls.values().forEach(call -> call.session().close());
-            }
         });
         store.onPublish(() -> served.keepOnly(store.versions()));
     }

@@ -27,6 +27,7 @@ final class Lease {
     private volatile ScriptPolicy policy = ScriptPolicy.APPROVED;
 
     private volatile boolean ended;
+    private volatile boolean abandoned;
 
     Lease(AnalystId analyst, JobScript script, Pin pin) {
         this(analyst, script, pin, new Evaluations());
@@ -52,6 +53,7 @@ final class Lease {
         next.policy = policy;
         next.lastThreshold = lastThreshold;
         evaluations.leaderChanged();
+        abandon();
         ended = true;
         pin.close();
         return next;
@@ -93,6 +95,16 @@ final class Lease {
 
     boolean hasEnded() {
         return ended;
+    }
+
+    /** A leader has closed the attempt or taken it over. Call it before the lease ends. */
+    void abandon() {
+        abandoned = true;
+    }
+
+    /** Whether nobody waits for its steps. If the site ended the lease by itself, each is still owed a reply, or its job would wait for ever. */
+    boolean isAbandoned() {
+        return abandoned;
     }
 
     /** All that the attempt has read, with these. A value that it recalls names no dataset, yet came from one of them. */

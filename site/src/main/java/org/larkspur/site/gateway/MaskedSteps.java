@@ -67,8 +67,9 @@ final class MaskedSteps {
         Purpose logged = MaskedExchange.logged(purpose, deal);
         Lineage side = work.fragments().getFirst().lineage();
         running.put(stamp.attempt(), stamp);
-        BooleanSupplier wanted =
-                () -> stamp.equals(running.get(stamp.attempt())) && !lease.hasEnded() && !outbox.isClosed();
+        BooleanSupplier awaited =
+                () -> stamp.equals(running.get(stamp.attempt())) && !lease.isAbandoned() && !outbox.isClosed();
+        BooleanSupplier wanted = () -> !lease.hasEnded() && awaited.getAsBoolean();
         Permit permit = step.permit();
         Supplier<Optional<Refusal>> objectionNow =
                 () -> permit.objection().or(() -> joins.orElseThrow().objectionTo(deal, purpose, work));
@@ -78,6 +79,7 @@ final class MaskedSteps {
                 .multiply(deal, purpose, work, step.verdicts().thenApply(List::getFirst), wanted)
                 .whenComplete((share, failure) -> {
                     boolean due = wanted.getAsBoolean();
+                    boolean owed = awaited.getAsBoolean();
                     running.remove(stamp.attempt(), stamp);
                     Duration apart = noteEnd(linkOf(deal), begun, failure, due);
                     if (!site.mayServe()) {
@@ -93,6 +95,8 @@ final class MaskedSteps {
                                     OutgoingMessage.share(coordinator, stamp, logged, side, share),
                                     () -> objectionNow.get().isPresent());
                         }
+                    } else if (owed) {
+                        outbox.post(OutgoingMessage.busy(coordinator, purpose));
                     }
                 });
     }

@@ -127,22 +127,24 @@ final class Steps {
                 .ifPresent(grant -> grant.value()
                         .verdicts()
                         .thenAccept(verdicts -> {
-                            if (!grant.lease().hasEnded()) {
-                                inTurnIfBulky(
-                                        verdicts,
-                                        () -> answer(
-                                                purpose.under(grant.lease().policy()),
-                                                grant.value().permit(),
-                                                work,
-                                                verdicts,
-                                                inFull,
-                                                reuses));
+                            if (grant.lease().hasEnded()) {
+                                throw new CancellationException();
                             }
+                            inTurnIfBulky(
+                                    verdicts,
+                                    () -> answer(
+                                            purpose.under(grant.lease().policy()),
+                                            grant.value().permit(),
+                                            work,
+                                            verdicts,
+                                            inFull,
+                                            reuses));
                         })
                         .exceptionally(failure -> {
-                            if (!grant.lease().hasEnded()) {
-                                failed(purpose, failure instanceof CompletionException ? failure.getCause() : failure);
-                            }
+                            failed(
+                                    purpose,
+                                    grant.lease(),
+                                    failure instanceof CompletionException ? failure.getCause() : failure);
                             return null;
                         }));
     }
@@ -209,10 +211,14 @@ final class Steps {
     }
 
     /** An exception's message might quote a value, so not even the site's own log gets it. */
-    private void failed(Purpose purpose, Throwable failure) {
+    private void failed(Purpose purpose, Lease lease, Throwable failure) {
+        boolean wasCutShort = lease.hasEnded();
+        if (lease.isAbandoned()) {
+            return;
+        }
         if (!site.mayServe()) {
             outbox.close();
-        } else if (failure instanceof CancellationException) {
+        } else if (wasCutShort || failure instanceof CancellationException) {
             outbox.post(OutgoingMessage.busy(coordinator, purpose));
         } else {
             LOG.error(

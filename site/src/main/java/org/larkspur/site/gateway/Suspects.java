@@ -36,10 +36,6 @@ final class Suspects {
                 && stepsInHand.keySet().stream().anyMatch(other -> !other.equals(job) && deaths.of(other) > 0);
     }
 
-    synchronized boolean hasStepInHand(JobId job) {
-        return stepsInHand.containsKey(job);
-    }
-
     synchronized void begin(JobId job) {
         stepsInHand.merge(job, 1, Integer::sum);
     }
