@@ -65,7 +65,10 @@ def test_with_rare_categories_descent_on_the_residual_makes_no_pass_in_each_iter
         r = x @ w - book["margins"]
         w = w - 0.02 * x.T @ r / len(x)
     expect.matches(outcome, w=w, loss=np.mean(r**2))
-    assert 30 < outcome.stats["round_trips"] <= 30 + 8, "one an iteration, and a few that depend on the rates"
+    steps = {line["step"] for line in consortium.boundary_log("lender-01") if line.get("job") == outcome.job["id"]}
+    assert 30 < len(steps) <= 30 + 7, "one an iteration, four before the loop, and three for the runs that start late"
+    # What earlier jobs left decides this: a site may since have built one of their tables anew, with other last bits.
+    assert outcome.stats["round_trips"] - len(steps) <= 2, "only the two steps that fetch tables are tried again, once"
     assert scanned <= 10 * book["loans"][book["lender"][:, 0] == 1].nbytes
 
 

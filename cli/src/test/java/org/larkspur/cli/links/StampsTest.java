@@ -304,6 +304,24 @@ class StampsTest {
         assertThat(world.lender2.lines("partial")).hasSize(1);
     }
 
+    @Test
+    void aSharedSumThatOneSiteDisownsCostsOneTryThoughNoCopyIsLeft() throws Exception {
+        Federation job = world.open("job", LOANS);
+        job.addAnswersAsTheyArrive();
+        world.ask(job, TABLE);
+        assertThat(world.hub()).extracting("copies.copies.entries").isInstanceOfSatisfying(Map.class, Map::clear);
+        alterReplies(reply -> List.of(
+                reply.getAnswers().getEach(0).hasConfirmed()
+                        ? withAnswer(reply, Wire.Answer.newBuilder().setConfirmed(ByteString.copyFromUtf8("other bits")))
+                        : reply));
+        long before = job.traffic().roundTrips();
+
+        world.ask(job, TABLE);
+
+        assertThat(job.traffic().roundTrips()).isEqualTo(before + 2);
+        assertThat(world.lender2.lines("partial")).hasSize(2);
+    }
+
     /** Those of the first lender. */
     private void alterReplies(Function<Wire.Reply, List<Wire.Reply>> change) {
         world.tamper = (site, message) -> site.equals(world.lender1.id) && message.hasReply()

@@ -6,6 +6,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
@@ -47,6 +49,9 @@ final class StepAnswers {
 
     /** Whether some site's table has other bits than the shared sum holds, as it may once the site has built it anew. */
     private volatile boolean diverged;
+
+    /** The sites that have confirmed a table of which there is no copy. */
+    private final Set<SiteId> uncopied = ConcurrentHashMap.newKeySet();
 
     StepAnswers(
             Map<SiteId, Work> work,
@@ -98,6 +103,11 @@ final class StepAnswers {
         return (site, outcome) -> outcome instanceof SiteReply.Answered answered && fits(site, answered)
                 ? added(site, answered, tableSums, cellSums, wasShared)
                 : outcome;
+    }
+
+    /** Whether it would be of no use for the site to confirm its tables: only the sum that has been given up held one of them. */
+    boolean needsInFull(SiteId site) {
+        return diverged && uncopied.contains(site);
     }
 
     /** One answer to each fragment, from a try that has ended with every site's reply. */
@@ -162,8 +172,10 @@ final class StepAnswers {
     }
 
     private Optional<TableSum> added(SiteId site, SentTable sent, TableSum sum) {
-        if (sum.digestOf(site).isEmpty()) {
-            sent.copy().ifPresent(table -> sum.add(site, sent.digest(), table));
+        if (sent.copy().isEmpty()) {
+            uncopied.add(site);
+        } else if (sum.digestOf(site).isEmpty()) {
+            sum.add(site, sent.digest(), sent.copy().get());
         }
         Optional<Object> digest = sum.digestOf(site);
         if (digest.isPresent() && !digest.get().equals(sent.digest())) {
