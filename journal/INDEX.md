@@ -821,6 +821,8 @@
 - [7801](7801-progress-that-is-known.md) Progress only where it is known
 - [8500](8500-where-a-mean-waits.md) Where a submission and a mean wait
 - [8501](8501-a-busy-leader-of-100-sites.md) A busy leader of 100 sites
+- [8950](8950-a-step-whose-lease-the-site-ends.md) A step whose lease the site ends
+- [8951](8951-the-residuals-39-round-trips.md) The residual's 39 round trips
 
 ## The ledger and its replicas (`ledger`)
 

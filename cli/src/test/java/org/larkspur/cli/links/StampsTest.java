@@ -312,7 +312,8 @@ class StampsTest {
         assertThat(world.hub()).extracting("copies.copies.entries").isInstanceOfSatisfying(Map.class, Map::clear);
         alterReplies(reply -> List.of(
                 reply.getAnswers().getEach(0).hasConfirmed()
-                        ? withAnswer(reply, Wire.Answer.newBuilder().setConfirmed(ByteString.copyFromUtf8("other bits")))
+                        ? withAnswer(
+                                reply, Wire.Answer.newBuilder().setConfirmed(ByteString.copyFromUtf8("other bits")))
                         : reply));
         long before = job.traffic().roundTrips();
 
