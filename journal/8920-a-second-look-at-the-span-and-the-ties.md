@@ -21,7 +21,7 @@ It is older than 8800, which turns only values that are tied with each other. A 
 | Negate the left vector | Its sign in a perturbed run is random already |
 | **Give it opposite signs in a pair's runs, and turn the longer side's out of the span** | Chosen, as `Disturbance.nullVectors` |
 
-`LuckyAgreementTest` has four such scripts, of which 4 to 20 tables of 20 were returned before. A symmetric matrix is spared where its two sides are equal, or a PCA with one constant column could not write U. A plan with a single perturbed run has no pair, and may still agree on the sign by luck.
+`LuckyAgreementTest` has four such scripts, of which 4 to 20 tables of 20 were returned before. A symmetric matrix is spared where its two sides are equal, or a PCA with one constant column could not write U. A plan with a single perturbed run had no pair, and still returned 8 of 20. So such a value now counts as a discontinuity, which brings the thorough check.
 
 ## What held
 

@@ -173,6 +173,14 @@ class LuckyAgreementTest {
         assertThat(returned(script)).isZero();
     }
 
+    @Test
+    void theSignOfANullVectorIsRefusedBesideASinglePerturbedRun() {
+        assertThat(returned(
+                        MANY_PASSES + "[U, S, V] = svd(t(X) %*% cbind(X[, 2:3], X[, 2])); B = U %*% t(V) + 0 * sum(b)"))
+                .as("null vectors")
+                .isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
