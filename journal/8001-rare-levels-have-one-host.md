@@ -1,6 +1,6 @@
 # Rare levels join a common level at one end
 
-Component: disclosure. Status: current.
+Component: disclosure. Status: superseded in part by [8804](8804-rare-levels-keep-their-host.md).
 
 **The problem.** `mortgage` and `rent`, with 48% and 39% of the loans, became one bin. The levels were `mortgage, other, own, rent, (other)`.
 Rare levels that are too few together joined the common level nearest to the first of them. The smallest lender so joined `other` and `(other)` with `mortgage`. A larger one, where only `(other)` is rare, joined that with `rent`. The common bins chain the two.

@@ -425,8 +425,9 @@
 - [7402](7402-a-shape-is-judged-once.md) A sum's shape is judged once
 - [7900](7900-probing-the-new-rules.md) Probing the rules for versions, products and cut-offs *(record)*
 - [8000](8000-an-outcome-in-a-scores-bands.md) An outcome is counted in a score's bands, and a refused sum is estimated
-- [8001](8001-rare-levels-have-one-host.md) Rare levels join a common level at one end
+- [8001](8001-rare-levels-have-one-host.md) Rare levels join a common level at one end *(superseded in part by [8804](8804-rare-levels-keep-their-host.md))*
 - [8002](8002-K73-J9-changed-defaults-and-a-partner.md) The secret count knows a version's new loans, but not its other changes *(record)*
+- [8804](8804-rare-levels-keep-their-host.md) Rare levels keep their host
 - [8900](8900-a-check-of-segments-and-bands.md) A check of the rules for segments and for a score's bands *(record)*
 
 ## The library and the Python client (`library`)

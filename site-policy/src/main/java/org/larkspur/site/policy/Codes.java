@@ -31,9 +31,8 @@ record Codes(int first, int gaps) {
     }
 
     /**
-     * The codes that must stay together: all the rare ones, and with them one common one if they are too few together. If a
-     * script could choose their company, a second job would sum that company alone. It lies at an end of the codes, or lenders with
-     * different rare levels would chain all their neighbours together.
+     * The codes that must stay together: all the rare ones, and with them the nearest common one if they are too few together. If a
+     * script could choose their company, a second job would sum that company alone.
      */
     BitSet pool(IntToLongFunction counted, IntPredicate hasRows, int threshold) {
         BitSet pool = new BitSet();
@@ -41,7 +40,7 @@ record Codes(int first, int gaps) {
                 .filter(code -> hasRows.test(code) && counted.applyAsLong(code) < threshold)
                 .forEach(pool::set);
         if (!pool.isEmpty() && pool.stream().mapToLong(counted).sum() < threshold) {
-            int place = pool.get(gaps) || pool.get(first) ? first : gaps - 1;
+            int place = pool.get(gaps) ? first : pool.nextSetBit(0);
             IntStream.rangeClosed(first, gaps)
                     .filter(code -> counted.applyAsLong(code) >= threshold)
                     .boxed()
