@@ -40,7 +40,7 @@ That is K82 still: the difference of two dense products gave the same column bef
 
 **By reading,** nothing was found in `Inbox`, `RequestOrder`, `Steps`, `SuccessorChoice`, `SiteClearance`, `PeerSession`, `ColumnPreparer` or the smaller charges for memory. Only replies with tables touch `SentTables`, and those still take its lock.
 
-**The hang-up after an erasure** had no test, and has one in `OldVersionsTest`. It relies on a step's reply being decided while `Suspects` still counts the step, which holds because a future runs its last dependent first. No contract promises that order.
+**The hang-up after an erasure** had no test, and has one in `OldVersionsTest`. It relies on a step's reply being decided while `Suspects` still counts the step, which holds because a future runs its last dependent first. No contract promises that order. [8950](8950-a-step-whose-lease-the-site-ends.md) then replaced the hang-up, and this test with it.
 
 ## Tests that were altered
 

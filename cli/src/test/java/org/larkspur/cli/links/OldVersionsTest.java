@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -28,7 +27,6 @@ import org.larkspur.algebra.Repeat;
 import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.approval.Subject;
-import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
@@ -92,23 +90,6 @@ class OldVersionsTest {
             assertThatThrownBy(() -> open(world, "again", repeat)).isInstanceOf(PinnedVersionLost.class);
             assertThat(world.ask(world.open("next", LOANS), firstColumnOf(LOANS)))
                     .containsExactly(scalar(TestSite.sum(0, 1)), scalar(TestSite.sum(0, 0)));
-        }
-    }
-
-    @Test
-    void aStepThatAnErasureCutsShortHearsThatItsVersionIsGone(@TempDir Path root) throws Exception {
-        try (Simulation world = new Simulation(root).started()) {
-            Federation running = world.open("running", LOANS);
-            world.lender1.scansUntil = new CompletableFuture<>();
-            Future<List<Answer>> answers = world.asking(running, Questions.scoreOf(LOANS));
-            world.until(() -> world.lender1.scansUntil.getNumberOfDependents() > 0);
-
-            world.lender1.eraseAllBut(1);
-            world.lender1.scansUntil.complete(null);
-            world.advance(10);
-
-            assertThat(answers).isDone();
-            assertThatThrownBy(() -> world.finish(answers)).isInstanceOf(PinnedVersionLost.class);
         }
     }
 
