@@ -91,6 +91,7 @@
 - [6803](6803-the-planner-knows-the-widest-table.md) The planner knows the widest table
 - [7703](7703-what-explain-says-of-wide-jobs.md) What `explain` says of wide jobs
 - [8201](8201-a-solvers-passes.md) What makes a solver's passes
+- [8962](8962-each-rewrites-condition.md) Each rewrite's full condition
 
 ## The accuracy check, and loops that run ahead (`accuracy`)
 
@@ -262,6 +263,7 @@
 - [8200](8200-products-from-the-span.md) A solver's products follow from its first few
 - [8202](8202-newton-cg-that-stops-early.md) E82: Newton-CG that stops early is still refused *(record)*
 - [8800](8800-tied-vectors-are-turned.md) E50: tied vectors are turned
+- [8920](8920-a-second-look-at-the-span-and-the-ties.md) A second look at the span, the ties and the links *(record)*
 
 ## A site's scan and its kernels (`scan`)
 
@@ -423,8 +425,10 @@
 - [7402](7402-a-shape-is-judged-once.md) A sum's shape is judged once
 - [7900](7900-probing-the-new-rules.md) Probing the rules for versions, products and cut-offs *(record)*
 - [8000](8000-an-outcome-in-a-scores-bands.md) An outcome is counted in a score's bands, and a refused sum is estimated
-- [8001](8001-rare-levels-have-one-host.md) Rare levels join a common level at one end
+- [8001](8001-rare-levels-have-one-host.md) Rare levels join a common level at one end *(superseded in part by [8804](8804-rare-levels-keep-their-host.md))*
 - [8002](8002-K73-J9-changed-defaults-and-a-partner.md) The secret count knows a version's new loans, but not its other changes *(record)*
+- [8804](8804-rare-levels-keep-their-host.md) Rare levels keep their host
+- [8900](8900-a-check-of-segments-and-bands.md) A check of the rules for segments and for a score's bands *(record)*
 
 ## The library and the Python client (`library`)
 
@@ -822,6 +826,8 @@
 - [7801](7801-progress-that-is-known.md) Progress only where it is known
 - [8500](8500-where-a-mean-waits.md) Where a submission and a mean wait
 - [8501](8501-a-busy-leader-of-100-sites.md) A busy leader of 100 sites
+- [8950](8950-a-step-whose-lease-the-site-ends.md) A step whose lease the site ends
+- [8951](8951-the-residuals-39-round-trips.md) The residual's 39 round trips
 
 ## The ledger and its replicas (`ledger`)
 
@@ -1060,4 +1066,7 @@
 - [7965](7965-internals-in-plain-words.md) The pages on internals and fault tests, in plain words *(record)*
 - [7966](7966-a-first-reading-of-the-manual.md) 7966: A first reading of the manual, by a modeller and a data owner *(record)*
 - [7967](7967-what-the-shorter-manual-lost.md) 7967: What the shorter manual lost *(record)*
+- [8600](8600-the-record-against-the-promises.md) The record against the promises of 0.4.0 *(record)*
 - [8801](8801-the-quick-tests.md) The quick tests
+- [8960](8960-the-analysts-pages-shortened.md) 8960: The analyst's pages, shortened *(record)*
+- [8961](8961-a-second-cut-of-the-operators-pages.md) 8961: A second cut of the operators' pages *(record)*
