@@ -4,18 +4,37 @@ Component: testing. Status: record.
 
 An independent model-run checker, which wrote none of the code, listed the promises, recorded what clients sent and got while nodes failed under load, and judged that record. Its scripts are not part of the project.
 
-## What it found
+## The last record
 
-| Find | Breaks | How it showed |
-|---|---|---|
-| A job whose step was open at a site when that site erased a borrower never ended. The site dropped the attempt and its reply, and the leader never asked again | Promise 4 | Eleven jobs in three records. Without any fault, eight of eight jobs with slow steps hung |
-| A lone leader that was put back with its memory said 404 for a completed job, and gave its `request_id` a second job, which the sites did not run | Catching up before answering | A lead, below |
-| DuckDB's query scored a `TIMESTAMP` as the first bin, if the level was a time with a fraction | The same score in SQL and Python | A lead, below |
-| A library job with a `model`, accepted before the upgrade and sent again after it, got 422 and not its job | One job for a `request_id` | 20 requests in two records |
-| A sound dealer's `/health` was always 503 | 200 while it can serve | Every record with a dealer |
-| A joined `Ridge` that a lender refused for too few rows raised `CrossSiteRows` | A true name for the error | Three calls |
+Four records ran side by side on `76701c15c`, on 31 virtual cores, once each. Each had the seed, load and timing of its first record. **None showed a loss, a hang, or a number that differed from NumPy's.**
 
-No record showed a loss, or a number that differed from NumPy's.
+| Record | Sites, analysts | Jobs | Answers checked | Worst error | Faults | Forgeries caught | Violations |
+|---|---|---|---|---|---|---|---|
+| The whole consortium | 17, 200 | 1,155 | 325 | 4e-11 | 46 | 76 of 77 | One |
+| The upgrade from `37c12290` | 5, 16 | 133 | 55 | 5e-11 | 21 | 63 of 63 | None |
+| Models | 6, 6 | 183 | 41 | 2e-12 | 8 | 61 of 61 | None |
+| Approved scripts, backups and a restore | 5, 8 | 120 | 112 | 3e-14 | 11 | 22 of 22 | None |
+
+**The violation.** The leader was killed 121 s into a lender's outage. Of 66 jobs that waited for that lender, 36 then failed later than 130 s, and the last at 132.2 s. The check stays as it is, and the product misses it.
+The judge named two of them, since it times only the jobs that came during the outage. The rest were counted afterwards. The brief's promise held: none failed early, and 129 other jobs completed meanwhile.
+
+The whole consortium had 68 publications, two of them erasures. 57 resumed jobs completed, 20 of them on a failed job's versions, and 7 jobs outwaited the outage. 36 resumptions failed, rightly, since an erasure had taken their versions.
+Of its 501 calls, 329 were answered. 98 were refused for privacy, 27 met a link that was being remade, 24 lost their version, and 17 found no leader for a minute while two coordinators were harmed.
+
+**The missed forgery showed a hole in the load.** It changed the partner's date under a joined logit, and the answer still fitted. The client had left out the partner's column, as it may with a warning, and so in 15 of the 17 completed calls.
+The load had begun to ask for that column's weights of evidence, because the filled column was often refused. So only two joined logits were really checked, both on first versions in the record of models. None was checked after a book had rolled, or among 200 analysts, and no joined validation was.
+Nineteen joined ridges and PCAs kept their partner's columns.
+
+## What the first records found
+
+| Find | Breaks | How it showed | At `76701c15c` |
+|---|---|---|---|
+| A job whose step was open at a site when that site erased a borrower never ended. The site dropped the attempt and its reply, and the leader never asked again | Promise 4 | Eleven jobs in three records. Without any fault, eight of eight jobs with slow steps hung | Mended |
+| A lone leader that was put back with its memory said 404 for a completed job, and gave its `request_id` a second job, which the sites did not run | Catching up before answering | A lead, below | It still does so until a site dials, here for 0.3 s |
+| DuckDB's query scored a `TIMESTAMP` as the first bin, if the level was a time with a fraction | The same score in SQL and Python | A lead, below | Mended |
+| A library job with a `model`, accepted before the upgrade and sent again after it, got 422 and not its job | One job for a `request_id` | 20 requests in two records | Mended |
+| A sound dealer's `/health` was always 503 | 200 while it can serve | Every record with a dealer | Mended |
+| A joined `Ridge` that a lender refused for too few rows raised `CrossSiteRows` | A true name for the error | Three calls | Mended |
 
 ## The promises
 
@@ -76,10 +95,12 @@ Both checks were left as they were.
 
 A wrong guess: the hang was first blamed on the handling of a cancelled scan, which does reply. The first script did not repeat it, because its steps were too short to be open at that instant.
 
-**Refusals that a modeller will meet.** After the books rolled, a joined logit on a bureau's score with filled gaps was refused in two of three tries without faults. Weights of evidence for that column passed.
+**Refusals that a modeller will meet.** After the books rolled, a joined logit on a bureau's score with filled gaps was refused in two of three tries without faults. With weights of evidence the call passed, but probably without that column.
 A partner's erasure closed one lender's range for the rest of the record. The client of `37c12290` fails on most fits after the upgrade, as the changelog warns, but gave no wrong number.
 
 ## The leads
+
+These are the results before any fix.
 
 | Lead | Result |
 |---|---|
@@ -91,7 +112,7 @@ A partner's erasure closed one lender's range for the rest of the record. The cl
 | `means` of a test counts gaps as false | It does, as pandas does and the manual says |
 | `mean((ts ^ 2) %% 97)` differs from NumPy's | NumPy differs from itself: 48.234 with `**` and 48.102 with `power`. Larkspur gives 48.234, the exact remainder of the correctly rounded square |
 | A backup carries the consent to a loss | Not one of a stopped coordinator with `accept-loss` in its folder: after its restore, old disks were still refused. One taken while the consent is being applied was not tried |
-| `accept-loss` does not drop a job whose report is damaged twice | True: it stays 503, and `backup` exits 1 |
+| `accept-loss` does not drop a job whose report is damaged twice | True: it stays 503, and `backup` exits 1. That is K85 |
 | Polars' 128-bit integers make `predict` panic | True |
 
 ## A second reading of the claim `freed`
@@ -111,6 +132,7 @@ That a job which nobody resumes or cancels lets go after a day is tested only in
 - The tape's width and size, traffic, and the planner's prices.
 - Workers, sign-in, revocation, retention, archives, membership, wrong clocks, full or damaged disks, and writes lost in a power cut.
 - Privacy beyond the logs' own counts, the audits and three forbidden scripts. Withdrawing an opt-in.
-- A joined logit's weights, standard errors and folds; a second dealer; `compare`, `check` and `score`; a wait of over ten minutes.
+- A joined logit on a rolled book, and its validation, weights, standard errors and folds. A second dealer.
+- `cutoffs`, `compare`, `check` and `score`. Segments by month. A wait of over ten minutes.
 - Whether a refusal was needed. The judge takes any named refusal for lawful.
 - An erased person's keys and hashes: the search of the disks looks for one cell of the row.
