@@ -14,7 +14,7 @@ from . import _dml, errors
 from ._bins import Bin, Bins, Cell, bin_arguments, edges_of, inner_edges, listed, listed_cells, warn_if_moved
 from ._expressions import Term
 from ._labels import Matrix
-from ._library import Call, unpacked
+from ._library import Call, packed, unpacked
 from ._segments import newest_period
 from ._selection import Selection, Variable
 from ._snapshot import Snapshot, restarting
@@ -102,7 +102,7 @@ def of_newest(run: Callable[[Mapping[str, Any]], Result], args: Mapping[str, Any
         return compare(run({**args, "newest": True}), variable, bins)
     shared = {name: value for name, value in args.items() if name != "expected"} | {"apart": True}
     first = run(shared | {"actual": args["expected"]})
-    second = run(shared | {"newest": True, "expected_cells": _dml.numbers(first["cells"].ravel())})
+    second = run(shared | {"newest": True, "expected_cells": _dml.numbers(packed(unpacked(first["cells"])).ravel())})
     return replace(compare(second, variable, bins), as_of_each={"expected": first.as_of, "actual": second.as_of})
 
 

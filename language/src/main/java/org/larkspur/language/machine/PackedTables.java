@@ -15,7 +15,7 @@ import org.larkspur.language.Progress;
 final class PackedTables {
     /** A model's tables stay finite, since they are the argument of a later job. */
     private static final Pattern NAMES =
-            Pattern.compile("bins|correlations|evidence|exposures|means|moments|quantiles|top"
+            Pattern.compile("bins|cells|correlations|evidence|exposures|means|moments|quantiles|spread|top"
                     + "|(bins|estimated bins|counts|errors|losses|ranking) \\d+");
 
     private static final double[] BY_KIND = {0, Double.NaN, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY};
