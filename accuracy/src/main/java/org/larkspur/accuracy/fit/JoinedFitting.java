@@ -117,7 +117,7 @@ final class JoinedFitting {
         search.assume(hessian);
         double[] end = search.resume();
         double moved = search.typicalChangeOfAScore(cellsBy(i -> end[i] - rough[i]));
-        putHessian(hessian, distance(twice.values(), hessian.values()) / size, moved);
+        putHessian(hessian, HessianNoise.of(twice), moved);
         return end;
     }
 
@@ -142,10 +142,10 @@ final class JoinedFitting {
     }
 
     /** @param moved by a typical score since it was taken. No slope changes by a greater share than its score does */
-    private void putHessian(Matrix hessian, double noise, double moved) {
+    private void putHessian(Matrix hessian, Matrix noise, double moved) {
         for (int cell = 0; cell < size * size; cell++) {
             cells[size + 2 + cell] = hessian.values()[cell];
-            errors[size + 2 + cell] = noise + moved * Math.abs(hessian.values()[cell]);
+            errors[size + 2 + cell] = noise.values()[cell] + moved * Math.abs(hessian.values()[cell]);
         }
     }
 
