@@ -191,6 +191,47 @@ class JoinedLogitTest {
         assertThatNoException().isThrownBy(() -> longTailedBook(1).run(fit));
     }
 
+    /** A Hessian's cell has the noise of both its columns' peaks, and the diagonal has no mirror image to show it. */
+    @Test
+    void theStandardErrorsOfALongTailedColumnAreRightOrRefused() throws InterruptedException {
+        Random draws = new Random(27);
+        Matrix own = table(1, (row, _) -> draws.nextGaussian() * (row % 100 == 5 ? 50 : 1));
+        MemoryConsortium book = new MemoryConsortium()
+                .atLenders("X", own)
+                .atLenders("y", table(1, (row, _) -> 0.2 * own.get(row, 0) + 2 * draws.nextGaussian() > 3 ? 1 : 0))
+                .atPartner("Z", table(1, (_, _) -> draws.nextGaussian()));
+        book.coversByPeak = true;
+        book.noise = Math.sqrt(8) * 0x1p-35;
+
+        assertRightOrRefused(book, "[B, left, gradients] = fitLogit(W, y, errors = TRUE); B = B[, 2]");
+    }
+
+    /** The count of sums seeds the noise. Here it makes both descents end at nearly the same wrong point. */
+    @Test
+    @KnownIssue(value = "J12: two descents agree by chance", symptom = "true error")
+    void aFitOnNearCopiesIsRightOrRefused() throws InterruptedException {
+        Random draws = new Random(1);
+        Matrix own = table(1, (_, _) -> draws.nextGaussian());
+        MemoryConsortium book = new MemoryConsortium()
+                .atLenders("X", own)
+                .atLenders("y", table(1, (row, _) -> own.get(row, 0) + 2 * draws.nextGaussian() > 2 ? 1 : 0))
+                .atPartner("Z", table(1, (row, _) -> own.get(row, 0) + 0.03 * draws.nextGaussian()));
+        book.noise = 5e-10;
+        book.joinedSums = 383_912;
+
+        assertRightOrRefused(book, "[B, left, gradients] = fitLogit(W, y)");
+    }
+
+    private static void assertRightOrRefused(MemoryConsortium book, String fit) throws InterruptedException {
+        Scripts fits = new Scripts(book.optingIn(DEALER), "W = cbind(read('X'), read('Z')); y = read('y')\n");
+        Matrix pooled = fits.pooled(fit);
+        try {
+            assertThat(RelativeError.of(pooled, fits.run(fit))).as("true error").isLessThan(1e-9);
+        } catch (LarkspurException refusal) {
+            assertThat(refusal.code()).isEqualTo(ErrorCode.NUMERICALLY_UNSTABLE);
+        }
+    }
+
     private static Scripts longTailedBook(int seed) {
         Random draws = new Random(seed);
         Matrix logs = table(4, (_, _) -> draws.nextGaussian());

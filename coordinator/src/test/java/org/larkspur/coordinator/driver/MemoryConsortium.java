@@ -27,6 +27,7 @@ import org.larkspur.algebra.catalog.SiteRates;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.LogitHessian;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Partial;
 import org.larkspur.algebra.fragment.RangeCheck;
@@ -66,6 +67,7 @@ final class MemoryConsortium implements Consortium {
     boolean admitsRangeChecks = true;
     SiteRates rates = SiteRates.ASSUMED;
     double noise = 1e-10;
+    boolean coversByPeak;
     int roundTrips;
     int rangeChecks;
     int joinedSums;
@@ -316,10 +318,26 @@ final class MemoryConsortium implements Consortium {
             return new Cells(Matrix.filled(sums.rows(), sums.cols(), 0));
         }
         Random cover = new Random(++joinedSums);
+        double[] peaks = coversByPeak ? peaksOf(gradient) : new double[0];
+        int first = LogitHessian.of(gradient).map(LogitHessian::first).orElse(-1);
+        Scripts.Cell deviation =
+                (row, col) -> coversByPeak ? noise * peaks[row] * (first < 0 ? 1 : peaks[first + col]) : noise;
         return refuses.test(gradient)
                 ? Refusal.UNCERTIFIED_SUM
                 : new Cells(Cellwise.tabulate(
-                        sums.rows(), sums.cols(), (row, col) -> sums.get(row, col) + noise * cover.nextGaussian()));
+                        sums.rows(),
+                        sums.cols(),
+                        (row, col) -> sums.get(row, col) + deviation.at(row, col) * cover.nextGaussian()));
+    }
+
+    private double[] peaksOf(Fragment sum) {
+        Matrix columns = PlainEvaluator.rows(((Fragment.Cross) sum).left(), pooled);
+        return IntStream.range(0, columns.cols())
+                .mapToDouble(col -> IntStream.range(0, ROWS)
+                        .mapToDouble(row -> Math.abs(columns.get(row, col)))
+                        .max()
+                        .orElseThrow())
+                .toArray();
     }
 
     private MomentTable withholdRareCells(Fragment.Moments moments, MomentTable table, SiteId site) {
