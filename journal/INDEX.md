@@ -600,6 +600,7 @@
 - [7502](7502-the-first-timing-of-a-joined-fit.md) The first timing of a joined fit, which misses its targets *(record)*
 - [8400](8400-J7-J8-two-suspected-leaks-of-joins.md) Two suspected leaks of joins are real (J7, J8) *(record)*
 - [8401](8401-where-a-joined-fit-waited.md) Where a joined fit waited
+- [8805](8805-noise-on-a-hessians-diagonal.md) The noise on a joined Hessian's diagonal
 - [8940](8940-a-joined-fit-errs-along-its-weak-axes.md) A joined fit errs along its weak axes
 
 ## Reading an owner's files (`import`)
