@@ -113,7 +113,7 @@ These are the results before any fix.
 | `mean((ts ^ 2) %% 97)` differs from NumPy's | NumPy differs from itself: 48.234 with `**` and 48.102 with `power`. Larkspur gives 48.234, the exact remainder of the correctly rounded square |
 | A backup carries the consent to a loss | Not one of a stopped coordinator with `accept-loss` in its folder: after its restore, old disks were still refused. One taken while the consent is being applied was not tried |
 | `accept-loss` does not drop a job whose report is damaged twice | True: it stays 503, and `backup` exits 1. That is K85 |
-| Polars' 128-bit integers make `predict` panic | True |
+| Polars' 128-bit integers make `predict` panic | True, and still so at `76701c15c` |
 
 ## A second reading of the claim `freed`
 
