@@ -602,6 +602,7 @@
 - [8401](8401-where-a-joined-fit-waited.md) Where a joined fit waited
 - [8805](8805-noise-on-a-hessians-diagonal.md) The noise on a joined Hessian's diagonal
 - [8940](8940-a-joined-fit-errs-along-its-weak-axes.md) A joined fit errs along its weak axes
+- [8970](8970-a-joined-fit-can-be-returned-wrong.md) A joined fit can be returned wrong in its ninth digit *(record)*
 
 ## Reading an owner's files (`import`)
 
