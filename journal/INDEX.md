@@ -41,6 +41,7 @@
 - [7302](7302-where-a-lenders-time-goes.md) Where a lender's time goes *(record)*
 - [7940](7940-where-the-time-goes.md) Where the time goes *(record)*
 - [8301](8301-how-a-real-lender-was-measured.md) How a real lender was measured, and what is left *(record)*
+- [8700](8700-the-tapes-burst-in-three-pairs.md) The tape's burst in three pairs *(record)*
 - [8803](8803-one-lender-of-16-threads.md) One lender of 16 threads, which reads from its disk *(record)*
 
 ## The language (`language`)
