@@ -601,6 +601,7 @@
 - [8400](8400-J7-J8-two-suspected-leaks-of-joins.md) Two suspected leaks of joins are real (J7, J8) *(record)*
 - [8401](8401-where-a-joined-fit-waited.md) Where a joined fit waited
 - [8940](8940-a-joined-fit-errs-along-its-weak-axes.md) A joined fit errs along its weak axes
+- [8970](8970-a-joined-fit-can-be-returned-wrong.md) A joined fit can be returned wrong in its ninth digit *(record)*
 
 ## Reading an owner's files (`import`)
 
