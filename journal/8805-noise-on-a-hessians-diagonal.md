@@ -13,5 +13,7 @@ A cell's cover grows with the peaks of both its columns. Every cell was given th
 
 On the 30 draws that showed it, 8 were returned and 3 of those were wrong. Now all 30 are refused. The fits of `core/joined-logit` and `tools/partner-models` still pass.
 
+**That only narrowed it.** In fresh draws 4 of 1,010 returned results were still over 1e-9, since few mirrored cells can agree by chance ([8970](8970-a-joined-fit-can-be-returned-wrong.md)). J11 stays open, and that entry has the cure: the cover's known deviation as a floor.
+
 **Open: J12.** Where two columns nearly repeat each other, the error lies along one axis, and both descents and their last steps can be small there by chance. One such fit was returned 1.3e-9 off.
 The gradient's noise along the other axes would show it, but `JoinedFitting.errorsAlong` caps that at the error that was seen, since columns with high peaks would otherwise be refused. Each column's own noise is the cure for both.

@@ -13,10 +13,11 @@ Books had 1,200 or 4,000 rows and 2 to 4 columns, or 10 to 12. Their kinds were 
 | | Returned | Over the stated error | Over 1e-9 | Worst | Worst true over stated |
 |---|---|---|---|---|---|
 | before 8940 | 193 | 24 | 4 | 3.7e-9 | 6.0 |
-| now | 193 | 24 | 4 | 3.7e-9 | 6.0 |
-| now, with no noise on the diagonal | 190 | 0 | 0 | 1.7e-10 | 0.33 |
+| with 8940 | 193 | 24 | 4 | 3.7e-9 | 6.0 |
+| with 8940, and no noise on the diagonal | 190 | 0 | 0 | 1.7e-10 | 0.33 |
+| with `HessianNoise`, which came after | 113 | 3 | 0 | 3.9e-10 | 6.0 |
 
-All four had a peak of 31 to 45 deviations.
+All four had a peak of 31 to 45 deviations. `HessianNoise` makes the fault rarer, and does not end it: in 2,650 fresh draws it returned 1,010 results, 11 of them over their stated error and 4 over 1e-9. The worst error was 2.4e-9, and the worst ratio 9.
 
 **Coefficients (J12).** With one weak axis, the gap and the last steps can all be short by chance. `JoinedFitting` alone was replayed with fresh noise, and only draws in which some slope's error was over 30 times its stated move went through the driver. So these counts are lower bounds.
 The rows are the same 60 books of near copies, with 1,000 draws each and the slopes as the only output.
@@ -24,7 +25,7 @@ The rows are the same 60 books of near copies, with 1,000 draws each and the slo
 | | Returned over 1e-9 | Worst | Worst true over stated |
 |---|---|---|---|
 | before 8940 | 52 | 1.6e-8 | 199 |
-| now | 6 | 6.5e-9 | 18 |
+| with 8940 | 6 | 6.5e-9 | 18 |
 
 Another 120,000 draws covered all ten kinds. The whole of `B` was returned with 4.5e-9 on two columns, and with 1.2e-9 on eleven. The worst ratio was 19, for one coefficient.
 Only near copies gave coefficients over 1e-9, and only without a Hessian, though far fewer draws had one. Outliers, long tails, rare flags and near separation each gave an estimate that was too low, by up to 2.3. Scales, weights and penalties gave none.

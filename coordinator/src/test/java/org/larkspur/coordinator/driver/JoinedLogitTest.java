@@ -22,6 +22,7 @@ import org.larkspur.testing.KnownIssue;
 
 /** The planner's and the accuracy check's part in logits on two sites' columns, against sums that have the protocol's noise. */
 class JoinedLogitTest {
+    private static final String STANDARD_ERRORS = "[B, left, gradients] = fitLogit(W, y, errors = TRUE); B = B[, 2]";
     private static final SiteId DEALER = new SiteId("dealer-1");
     private static final String START = """
             X = read('X'); Z = read('Z'); U = read('U'); y = read('y'); n = nrow(X); W = cbind(X, Z)
@@ -194,6 +195,20 @@ class JoinedLogitTest {
     /** A Hessian's cell has the noise of both its columns' peaks, and the diagonal has no mirror image to show it. */
     @Test
     void theStandardErrorsOfALongTailedColumnAreRightOrRefused() throws InterruptedException {
+        assertRightOrRefused(bookWithOutliers(), STANDARD_ERRORS);
+    }
+
+    /** The count of sums seeds the noise. Here it makes the mirrored cells agree by chance. */
+    @Test
+    @KnownIssue(value = "J11: a long-tailed column's standard error is returned, and wrong", symptom = "true error")
+    void alsoWhereTheirMirroredCellsShowLittleNoise() throws InterruptedException {
+        MemoryConsortium book = bookWithOutliers();
+        book.joinedSums = 27_700;
+
+        assertRightOrRefused(book, STANDARD_ERRORS);
+    }
+
+    private static MemoryConsortium bookWithOutliers() {
         Random draws = new Random(27);
         Matrix own = table(1, (row, _) -> draws.nextGaussian() * (row % 100 == 5 ? 50 : 1));
         MemoryConsortium book = new MemoryConsortium()
@@ -202,8 +217,7 @@ class JoinedLogitTest {
                 .atPartner("Z", table(1, (_, _) -> draws.nextGaussian()));
         book.coversByPeak = true;
         book.noise = Math.sqrt(8) * 0x1p-35;
-
-        assertRightOrRefused(book, "[B, left, gradients] = fitLogit(W, y, errors = TRUE); B = B[, 2]");
+        return book;
     }
 
     /** The count of sums seeds the noise. Here it makes both descents end at nearly the same wrong point. */
