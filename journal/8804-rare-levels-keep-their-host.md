@@ -14,3 +14,4 @@ a sum by level from 0.3.0, less the same sum after the upgrade, gives a rare lev
 So X20 is closed, and its test passes. C48 is again the whole bug of [7950](7950-honest-work-after-the-new-rules.md): `mortgage` and `rent` can share a bin. The second option is the way to mend it.
 
 **What it cost.** With that coarser bin, the estimated loss at the lowest cut-off in `test_rolling_review.py` is 5.2% too low, where its test asks for 5%. The limit was kept, and that one line is now the known issue E83.
+In `test_rolling_segments.py` that bin holds 88% of a month, so `monitor` refuses the column's index. That check is now a test of C48.
