@@ -66,3 +66,18 @@ Each run had a leader of 8 GB, and all 103 nodes on 32 cores. [8501](8501-a-busy
 | `86c71ecc4`, the same | 388, on a busy host | 163 after 225 s. Four hand-overs |
 
 The last two starts include making the data. For the first, allow ten minutes beforehand for the data and the pooled batch.
+
+## 2.1 million rows, and the joins
+
+These are one run each of `455dfd9e2`, on the same kind of machine.
+
+| | |
+|---|---|
+| The tape under approvals, seed 97201 | All 200 right. Median 224.5 s, **p99 304.3 s,** longest 318.8 s. The pooled batch took 287.1 s, so the ratio is **1.06** |
+| Its last PCA, descent and solver | 185, 305 and 319 s. The p99 of CG and PCA is 269 s, or 0.94 of the pooled batch |
+| Its cost | 3,875 µs a row, 24 passes at most, and 4,189 round trips of solvers |
+| A joined logit, 21+10, seed 97202 | 101.8 s in 13 passes, 1.84 times the wire's 55.2 s, and off by 1e-12. It was 165 s ([7502](7502-the-first-timing-of-a-joined-fit.md)) |
+| A first private link of 2.1 million, seed 97203 | 214.5 s on 32 cores, 2,713 CPU seconds, and 948 MiB at the partner. A month's took 27.7 s |
+
+The ratio was 1.7 in [7940](7940-where-the-time-goes.md), on another seed. Part of the fall is the pooled batch, which took 254 s there.
+No kill was timed, nor 361+40 columns, 1,000 jobs at 17 sites, dense columns under approvals or the mix `fits`. The benchmark of 2,000 columns was cut off before it printed.
