@@ -41,6 +41,9 @@ final class Comparisons {
     /** A value that is only rounding is zero, or else hardly ever this much smaller than its usual wander. */
     private static final double FAR_BELOW = 0x1p-20;
 
+    /** Of a later close call's ratio. No engine is that far off while the runs have never differed by this share of it. */
+    private static final double NOT_YET_PARTED = 0x1p-20;
+
     private static final int TURNS_AHEAD = 8;
     private static final int CELLS_OF_A_TURN = 5;
     private static final Turn SKIPPED = new Turn(Double.NaN, Double.NaN);
@@ -99,7 +102,9 @@ final class Comparisons {
                     own.addAll(ours.subList(0, both));
                     other.addAll(theirs.subList(0, both));
                 });
-                RoundingRange reach = new RoundingRange(ratioReached(own, other, used), distanceReached(own, other));
+                RoundingRange ratio = ratioReached(own, other, used);
+                RoundingRange reach = new RoundingRange(
+                        ratio.ratio(), distanceReached(own, other), byCall.size() > 1 ? 0 : ratio.from());
                 if (reach.ratio() > 0 || reach.distance() > 0) {
                     reaches.merge(test, reach, RoundingRange::or);
                 }
@@ -108,17 +113,24 @@ final class Comparisons {
         return reaches;
     }
 
-    private static double ratioReached(List<Turn> own, List<Turn> other, double used) {
+    /** An inner loop may wander widely in its last call, and not at all in its first. So the ratio applies only once the runs part. */
+    private static RoundingRange ratioReached(List<Turn> own, List<Turn> other, double used) {
         double[] wanders = wanders(own, other, Turn::ratio);
         double reached = 0;
+        int from = wanders.length;
         for (int turn = 0; turn < wanders.length; turn++) {
             double widest = used > SETTLED ? Math.log(WIDEST_RATIO * used) : wanders[turn] < IN_STEP ? 1 : 0;
             double reach = Math.min(widest, SAFETY * wanders[turn]);
             if (margin(own.get(turn), other.get(turn), Turn::ratio) < reach) {
                 reached = Math.max(reached, reach);
+                from = Math.min(from, turn);
             }
         }
-        return reached;
+        int agreed = 0;
+        while (agreed < from && wanders[agreed] < NOT_YET_PARTED * reached) {
+            agreed++;
+        }
+        return new RoundingRange(reached, 0, agreed - TURNS_COMPARED);
     }
 
     /** A loss that no longer falls is such a value. The residual of conjugate gradient is not, since it shrinks. */

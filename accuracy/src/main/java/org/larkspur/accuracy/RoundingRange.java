@@ -7,10 +7,15 @@ import org.larkspur.algebra.BinaryOp;
  *
  * @param ratio as the logarithm of a factor, for values that drift as they shrink
  * @param distance as an amount, for values that have sunk into the rounding of what they were computed from
+ * @param from the first visit of the test to which the ratio applies
  */
-record RoundingRange(double ratio, double distance) {
+record RoundingRange(double ratio, double distance, int from) {
     RoundingRange or(RoundingRange other) {
-        return new RoundingRange(Math.max(ratio, other.ratio), Math.max(distance, other.distance));
+        return new RoundingRange(Math.max(ratio, other.ratio), Math.max(distance, other.distance), Math.min(from, other.from));
+    }
+
+    RoundingRange atVisit(int visit) {
+        return visit < from ? new RoundingRange(0, distance, from) : this;
     }
 
     /** Whether the test goes the other way if the left side is taken for larger (1) or smaller (-1) by this much. */
