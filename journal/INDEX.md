@@ -264,6 +264,7 @@
 - [8200](8200-products-from-the-span.md) A solver's products follow from its first few
 - [8202](8202-newton-cg-that-stops-early.md) E82: Newton-CG that stops early is still refused *(record)*
 - [8800](8800-tied-vectors-are-turned.md) E50: tied vectors are turned
+- [8806](8806-a-wrong-answer-beyond-the-range.md) A wrong answer beyond the range of doubles *(record)*
 - [8920](8920-a-second-look-at-the-span-and-the-ties.md) A second look at the span, the ties and the links *(record)*
 
 ## A site's scan and its kernels (`scan`)
