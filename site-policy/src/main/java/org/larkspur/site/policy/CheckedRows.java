@@ -35,8 +35,7 @@ final class CheckedRows {
             Passes passes,
             Certificates certificates,
             PolicyChecks checks,
-            Workspace workspace,
-            boolean isOfExchange) {
+            Workspace workspace) {
         this.snapshot = passes.request().snapshot();
         this.segments = segments;
         this.screen = screen;
@@ -45,7 +44,7 @@ final class CheckedRows {
         this.certificates = certificates;
         this.checks = checks;
         this.workspace = workspace;
-        this.divisions = new Divisions(snapshot, segments, screen, rules(), this::countsOf, isOfExchange);
+        this.divisions = new Divisions(snapshot, segments, screen, rules(), this::countsOf);
         this.columns = new ColumnRule(snapshot, segments, rules(), this::countsOf);
     }
 

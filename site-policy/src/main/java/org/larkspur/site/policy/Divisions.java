@@ -38,20 +38,13 @@ final class Divisions {
     private final Screen screen;
     private final PartRules rules;
     private final Function<Table, PartCounts> counts;
-    private final boolean isOfExchange;
     private final Optional<Parts> partsOfJob;
     private final Map<DatasetName, Parts> allSegments = new HashMap<>();
     private final Map<Division, PartCounts.Census> censuses = new HashMap<>();
     private final Map<RowExpr, Optional<Parts>> cuts = new HashMap<>();
 
     Divisions(
-            Snapshot snapshot,
-            Segments segments,
-            Screen screen,
-            PartRules rules,
-            Function<Table, PartCounts> counts,
-            boolean isOfExchange) {
-        this.isOfExchange = isOfExchange;
+            Snapshot snapshot, Segments segments, Screen screen, PartRules rules, Function<Table, PartCounts> counts) {
         this.snapshot = snapshot;
         this.segments = segments;
         this.screen = screen;
@@ -117,7 +110,6 @@ final class Divisions {
         Parts own = parts.within(besideOf(fragment));
         ServedParts served = servedTo(fragment);
         return served.pooling(own, () -> segments.testedBy(cohort))
-                .filter(_ -> !isOfExchange || served.ofViewsIn(own).stream().allMatch(Changes::isServed))
                 .map(pooled -> of(fragment, pooled, cohort, served.changesIn(pooled)))
                 .orElseGet(() -> of(fragment, own, cohort, served.ofViewsIn(own)));
     }

@@ -75,19 +75,15 @@ public final class JobScript {
         return screen;
     }
 
-    /**
-     * What it needs of the views that its cohorts cut the rows by.
-     *
-     * @param joins whether it reads a dataset that the site does not hold
-     */
-    public Set<WantedView> demandsIn(Snapshot snapshot, Approvals approvals, boolean joins) {
+    /** What it needs of the views that its cohorts cut the rows by. */
+    public Set<WantedView> demandsIn(Snapshot snapshot, Approvals approvals) {
         Screen own = approvals.screen(subject, call, snapshot.holdings());
         Segments segments = approvals.segmentsOf(snapshot.holdings());
         Parts tested = own.conjunctions().stream().map(segments::testedBy).reduce(Parts.ONE, Parts::and);
         return tested.starts().entrySet().stream()
                 .map(column -> new WantedView(
                         ServedParts.viewBy(column.getKey(), snapshot),
-                        Optional.of(column.getValue()).filter(_ -> !joins),
+                        Optional.of(column.getValue()),
                         own.onlyCounts()))
                 .collect(Collectors.toSet());
     }

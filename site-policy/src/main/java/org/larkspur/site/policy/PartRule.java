@@ -11,6 +11,7 @@ import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.Verdict;
 import org.larkspur.site.executor.Evaluator;
+import org.larkspur.site.store.Changes;
 import org.larkspur.site.store.Snapshot;
 
 /**
@@ -48,13 +49,25 @@ public final class PartRule {
         this.certifier = new Certifier(evaluator.passes(), checks, files);
     }
 
-    /** Numbers the combinations of the declared segments and folds that a cohort tests. */
+    /** Numbers the combinations of the declared segments and folds that a cohort tests. A view that waits has only its served cuts. */
     public static RowExpr partOfEachRow(Cohort cohort, SitePolicy policy, Snapshot snapshot) {
         Segments segments = new Approvals(policy).segmentsOf(snapshot.holdings());
-        return Divisions.conjunctsOf(cohort).stream()
-                .flatMap(filter -> segments.cutBy(ProcedureShapes.plainOf(filter)).stream())
-                .reduce(Parts.ONE, Parts::and)
-                .asRecipe();
+        List<RowExpr> filters = Divisions.conjunctsOf(cohort).stream()
+                .map(ProcedureShapes::plainOf)
+                .toList();
+        Parts all = filters.stream()
+                .flatMap(filter -> segments.cutBy(filter).stream())
+                .reduce(Parts.ONE, Parts::and);
+        Parts pooled = all;
+        for (StoredColumn column : all.starts().keySet()) {
+            Changes view = ServedParts.changesBy(column, snapshot);
+            List<Double> tested = segments.testedBy(filters).starts().getOrDefault(column, List.of());
+            boolean onlyCounts = !view.cuts().serve(tested, false);
+            if (!view.isServed() && view.cuts().serve(tested, onlyCounts)) {
+                pooled = pooled.cutOnlyAt(column, view.cuts().of(onlyCounts));
+            }
+        }
+        return pooled.asRecipe();
     }
 
     /**

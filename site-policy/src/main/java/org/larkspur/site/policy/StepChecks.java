@@ -166,8 +166,7 @@ final class StepChecks {
         CompletableFuture<Round> checked = checks.run(
                 workspace -> {
                     Certificates certificates = new Certificates(certifier, surveyed);
-                    CheckedRows site = new CheckedRows(
-                            segments, screen, passes, certificates, checks, workspace, step.isOfExchange());
+                    CheckedRows site = new CheckedRows(segments, screen, passes, certificates, checks, workspace);
                     return new Round(rulingsOn(open, site), certificates.missing());
                 },
                 new Round(refusingAll(open, Refusal.TOO_LARGE), List.of()));

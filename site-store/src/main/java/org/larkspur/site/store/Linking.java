@@ -144,7 +144,7 @@ public final class Linking {
 
     /** What this site's partners need ranges for. Waits for no disk. */
     public LenderVersions toLend() {
-        return new LenderVersions(versions.inServiceOfJoins().reversed(), erasure);
+        return new LenderVersions(versions.inService().reversed(), erasure);
     }
 
     /** The lender's versions for which one of this site's datasets needs a range, in the order in which to link them. */

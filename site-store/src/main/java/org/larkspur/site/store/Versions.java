@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.codec.NumberedVersion;
@@ -112,15 +111,10 @@ final class Versions {
                 .flatMap(version -> version.waitingViews().stream())
                 .anyMatch(view -> answering(live, view).isEmpty());
         return Stream.concat(
-                        neededAmong(live, Publication::answersAllOf).stream(),
+                        neededAmong(live).stream(),
                         live.stream().limit(isClosed ? 1 : 0).map(Publication::version))
                 .distinct()
                 .toList();
-    }
-
-    /** Those of them that a job which joins could pin. It needs every segment of its views. */
-    synchronized List<DataVersion> inServiceOfJoins() {
-        return neededAmong(live(), (newer, older) -> older.waitingViews().containsAll(newer.waitingViews()));
     }
 
     private List<Publication> live() {
@@ -129,11 +123,10 @@ final class Versions {
                 .toList();
     }
 
-    private static List<DataVersion> neededAmong(
-            List<Publication> live, BiPredicate<Publication, Publication> replaces) {
+    private static List<DataVersion> neededAmong(List<Publication> live) {
         List<Publication> needed = new ArrayList<>();
         for (Publication version : live.reversed()) {
-            if (needed.stream().noneMatch(newer -> replaces.test(newer, version))) {
+            if (needed.stream().noneMatch(newer -> newer.answersAllOf(version))) {
                 needed.add(version);
             }
         }

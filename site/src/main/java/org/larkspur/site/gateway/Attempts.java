@@ -183,12 +183,7 @@ final class Attempts {
         } else if (resumed.isPresent()) {
             pin = pinFor(resumed.get(), () -> served.has(resumed.get(), analyst, script, job));
         } else {
-            try (Pin whole = store.pinAnswering(
-                    current -> script.demandsIn(
-                            current,
-                            policy.approvals(),
-                            !current.tables().keySet().containsAll(datasets)),
-                    datasets)) {
+            try (Pin whole = store.pinAnswering(current -> script.demandsIn(current, policy.approvals()), datasets)) {
                 pin = store.pin(whole.snapshot().versionAmong(included, pinned));
             }
         }

@@ -60,7 +60,8 @@ class SegmentsAloneTest {
         assertThat(List.of(amountIn(1), amountIn(2))).doesNotContain(thin, first);
         assertThat(sumIn(site.versionFor(), site.column("amount"), 1)).isNaN();
         site.isOfExchange = true;
-        assertThat(total(3)).isNaN();
+        assertThat(total(3)).isEqualTo(amountIn(3));
+        assertThat(sumIn(site.versionFor(), site.column("amount"), 1)).isNaN();
     }
 
     @Test
