@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ProtocolVersion {
     /** Raise it with any change to a message or a ledger entry that the last release would misread. */
-    public static final int CURRENT = 6;
+    public static final int CURRENT = 7;
 
     /** The first release states no version. */
     public static final int UNSTATED = 1;

@@ -25,9 +25,11 @@ import org.larkspur.site.policy.LenderCount;
 import org.larkspur.site.policy.Sharing;
 import org.larkspur.site.policy.SitePolicy;
 import org.larkspur.site.store.LenderVersions;
+import org.larkspur.site.store.LinkFolder;
 import org.larkspur.site.store.Linking;
 import org.larkspur.site.store.OrphanedFiles;
 import org.larkspur.site.store.Pin;
+import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +49,6 @@ final class LinkCalls implements AutoCloseable {
     private final MaskedExchange.Site site;
     private final Linking linking;
     private final SiteId partner;
-    private final Path files;
     private volatile boolean closed;
 
     /** What a call rests on. It ends when either changes. */
@@ -58,7 +59,6 @@ final class LinkCalls implements AutoCloseable {
         this.site = here.site();
         this.linking = site.store().linking();
         this.partner = partner;
-        this.files = linking.folder().lentTo(partner);
         Thread.ofPlatform().name("link-calls").daemon().start(this::run);
     }
 
@@ -92,11 +92,16 @@ final class LinkCalls implements AutoCloseable {
                 try {
                     if (!terms.policy.sharingWith(partner).equals(Optional.of(Sharing.PRIVATE))
                             && !site.policy().isUnreadable()) {
-                        // No further match would take an erased borrower out of the tags.
-                        OrphanedFiles.delete(files, Set.of());
+                        dropTags();
                     }
                     if (terms.policy.sharingWith(partner).isPresent() && holds(terms)) {
+                        linking.keepers().add(partner);
                         call(terms);
+                    } else if (terms.policy.sharingWith(partner).isEmpty()
+                            && linking.keepers().has(partner)
+                            && !site.policy().isUnreadable()
+                            && holds(terms)) {
+                        withdraw(terms);
                     }
                     pause = LOOKING;
                     lastFault = "";
@@ -114,6 +119,27 @@ final class LinkCalls implements AutoCloseable {
         }
     }
 
+    private void dropTags() throws IOException {
+        Snapshot current = site.store().current();
+        for (DatasetName own : current.tables().keySet()) {
+            OrphanedFiles.delete(linking.folderOf(current.version()).lentTo(partner, own), Set.of());
+        }
+    }
+
+    private void withdraw(Terms terms) throws IOException {
+        try (LinkSession session =
+                new LinkSession(here.connector().dial(partner, 0), site.log(), here.clock(), () -> holds(terms))) {
+            session.tell(
+                    "link withdrawn",
+                    PeerWire.OptIn.newBuilder()
+                            .setLink(LinkWire.Offer.newBuilder().setWithdraws(true))
+                            .build());
+            session.hear(LinkWire.Outcome.getDefaultInstance());
+            linking.keepers().remove(partner);
+            LOG.info("{} has deleted this site's borrowers", partner);
+        }
+    }
+
     private void call(Terms terms) throws IOException {
         Sharing sharing = terms.policy.sharingWith(partner).orElseThrow();
         List<String> served =
@@ -126,7 +152,6 @@ final class LinkCalls implements AutoCloseable {
                             .setLink(LinkWire.Offer.newBuilder()
                                     .setVersion(served.getLast())
                                     .addAllEarlier(served.subList(0, served.size() - 1))
-                                    .setErasure(terms.versions.erasure())
                                     .setIsPrivate(sharing == Sharing.PRIVATE)
                                     .setTerms(termsOfRanges(terms.policy)))
                             .build());
@@ -204,8 +229,9 @@ final class LinkCalls implements AutoCloseable {
                         .build());
         LinkWire.Progress progress = session.hear(LinkWire.Progress.getDefaultInstance());
         RowSource borrowers = linking.borrowersOf(pin, own.dataset());
+        LinkFolder folder = linking.folderOf(pin.snapshot().version());
         // The partner's words never become part of a path.
-        Path ofDataset = files.resolve(Sha256.hex(dataset + " " + own.dataset()));
+        Path ofDataset = folder.lentTo(partner, own.dataset()).resolve(Sha256.hex(dataset.name()));
         Path ofSecret = ofDataset.resolve(Sha256.hex(progress.getSecret()));
         OrphanedFiles.delete(ofDataset, Set.of(ofSecret));
         if (progress.getRows() < own.rows()) {
@@ -214,12 +240,12 @@ final class LinkCalls implements AutoCloseable {
                     session,
                     sharing == Sharing.OPEN
                             ? borrowers
-                            : new PrivateMatch(session, linking.folder(), here.throttle())
+                            : new PrivateMatch(session, folder, here.throttle())
                                     .knownAmong(borrowers, ofSecret, version),
                     progress.getRows());
         }
         session.endItems();
-        OrphanedFiles.delete(ofSecret, Set.of(ofSecret.resolve(TagFile.LATEST)));
+        OrphanedFiles.delete(ofSecret, Set.of(LinkFolder.latestTagsIn(ofSecret).path()));
         if (session.hear(LinkWire.Outcome.getDefaultInstance()).getLinked()) {
             LOG.info("'{}' is linked with '{}' at {}", own.dataset(), dataset, partner);
         } else {

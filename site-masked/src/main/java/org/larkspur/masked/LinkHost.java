@@ -83,6 +83,10 @@ final class LinkHost implements AutoCloseable {
         Thread.ofPlatform().name("link-host").daemon().start(() -> {
             synchronized (lender) {
                 try (session) {
+                    if (offer.getWithdraws()) {
+                        deleteRanges(session);
+                        return;
+                    }
                     if (line.equals(lender.latest) && !policy.follows().isEmpty()) {
                         linking.terms().adopt(line.peer(), offer.getTerms());
                     }
@@ -103,11 +107,16 @@ final class LinkHost implements AutoCloseable {
     }
 
     private static LenderVersions versionsIn(LinkWire.Offer offer) {
-        return new LenderVersions(
-                Stream.concat(offer.getEarlierList().stream(), Stream.of(offer.getVersion()))
-                        .map(name -> new DataVersion(name).whole())
-                        .toList(),
-                offer.getErasure());
+        return new LenderVersions(Stream.concat(offer.getEarlierList().stream(), Stream.of(offer.getVersion()))
+                .map(name -> new DataVersion(name).whole())
+                .toList());
+    }
+
+    private void deleteRanges(LinkSession lender) throws IOException {
+        lender.requireOpen();
+        linking.deleteRangesOf(lender.peer());
+        LOG.info("{} no longer shares its borrowers, and its ranges are deleted", lender.peer());
+        lender.tell("ranges deleted", LinkWire.Outcome.getDefaultInstance());
     }
 
     private void serve(LinkSession lender, SitePolicy policy, LenderVersions versions, boolean isPrivate)
@@ -129,7 +138,6 @@ final class LinkHost implements AutoCloseable {
                 .orElseThrow(() -> new IOException("it offered what was not asked for"));
         DataVersion version = want.getEarlier().isEmpty() ? versions.current() : new DataVersion(want.getEarlier());
         DatasetName dataset = new DatasetName(choice.getDataset());
-        Path files = linking.folder().lentBy(lender.peer(), dataset);
         boolean linked = true;
         try {
             link(lender, dataset, policy, version, versions, choice, isPrivate);
@@ -139,7 +147,8 @@ final class LinkHost implements AutoCloseable {
             linking.note(new LinkTerms.Failure(lender.peer(), dataset, version));
             linked = false;
         }
-        OrphanedFiles.delete(files, Set.of());
+        OrphanedFiles.delete(
+                linking.folderOf(site.store().current().version()).lentBy(lender.peer(), version, dataset), Set.of());
         lender.tell(
                 "link ended", LinkWire.Outcome.newBuilder().setLinked(linked).build());
     }
@@ -179,9 +188,8 @@ final class LinkHost implements AutoCloseable {
                     policy.follows().get(dataset),
                     version,
                     new KeyDigest(choice.getKeysHigh(), choice.getKeysLow()),
-                    isPrivate ? tags.peopleOf(pin, dataset) : "",
-                    versions.erasure());
-            Path files = linking.folder().lentBy(lender.peer(), dataset);
+                    isPrivate ? tags.peopleOf(pin, dataset) : "");
+            Path files = linking.folderOf(pin.snapshot().version()).lentBy(lender.peer(), version, dataset);
             list = new RowFile(files.resolve(Sha256.hex(lent + " " + choice.getRows())), BorrowerHash.CELLS);
             OrphanedFiles.delete(files, Set.of(list.path()));
             try (RowFile.Writer arrived = list.resume()) {

@@ -79,8 +79,8 @@ final class PartnerTags {
     /** In their own order, which tells nothing of the people's. */
     private synchronized RowFile.Reader openTags(LinkSession lender, Pin pin, DatasetName dataset, byte[] secret)
             throws IOException {
-        LinkFolder folder = linking.folder();
-        Path files = folder.tagsOf(dataset).resolve(nameOfSecret(dataset));
+        LinkFolder folder = linking.folderOf(pin.snapshot().version());
+        Path files = folder.ownTags(dataset).resolve(nameOfSecret(dataset));
         OrphanedFiles.delete(files.getParent(), Set.of(files));
         String name = peopleOf(pin, dataset);
         RowFile sorted = new RowFile(files.resolve(name + ".sorted"), 1);
@@ -90,12 +90,12 @@ final class PartnerTags {
                 return BlindTags.each(
                         batch, person -> BlindTags.tagOf(BlindTags.times(secret, BlindTags.pointOf(person))), throttle);
             });
-            OrphanedFiles.delete(files, Set.of(files.resolve(TagFile.LATEST)));
+            OrphanedFiles.delete(files, Set.of(LinkFolder.latestTagsIn(files).path()));
         }
         double[] low = new double[1];
         RowSource tags = RowSource.of(
                 low.length,
-                sink -> TagFile.latestIn(files).rows().sendTo((_, cells, _) -> {
+                sink -> LinkFolder.latestTagsIn(files).rows().sendTo((_, cells, _) -> {
                     Tag tag = TagFile.tagIn(cells);
                     low[0] = tag.low();
                     sink.accept(tag.high(), low, 0);

@@ -11,6 +11,7 @@ import java.util.Optional;
 import org.larkspur.ingest.BorrowerHash;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.masked.BlindTags.Tag;
+import org.larkspur.site.store.LinkFolder;
 import org.larkspur.site.store.RowFile;
 import org.larkspur.site.store.SortedLookup;
 
@@ -19,11 +20,6 @@ import org.larkspur.site.store.SortedLookup;
  * once: an update takes those that the last file has, and forgets the people who are gone. One that was interrupted goes on where it was.
  */
 final class TagFile {
-    static final String LATEST = "latest.tags";
-
-    /** A borrower, the two halves of a tag's first eight bytes, and the rest. */
-    private static final int WIDTH = BorrowerHash.CELLS + 3;
-
     /** For one round trip between the sites. */
     private static final int MOST_UNTAGGED = 1 << 13;
 
@@ -36,11 +32,13 @@ final class TagFile {
     private record Entry(BorrowerHash borrower, Optional<Tag> tag) {}
 
     private final RowFile.Writer next;
+    private final double[] row;
     private final Tagger tagger;
     private final List<Entry> waiting = new ArrayList<>();
     private final List<BorrowerHash> untagged = new ArrayList<>();
 
-    private TagFile(RowFile.Writer next, Tagger tagger) {
+    private TagFile(RowFile.Writer next, int width, Tagger tagger) {
+        this.row = new double[width];
         this.next = next;
         this.tagger = tagger;
     }
@@ -51,23 +49,19 @@ final class TagFile {
      * @param people in the order of their borrowers, where one may have several rows
      */
     static RowFile update(Path folder, String name, RowSource people, Tagger tagger) throws IOException {
-        RowFile latest = latestIn(folder);
+        RowFile latest = LinkFolder.latestTagsIn(folder);
         if (Files.notExists(latest.path())) {
             latest.filledFrom(_ -> {});
         }
-        RowFile draft = new RowFile(folder.resolve(name + ".tags"), WIDTH);
+        RowFile draft = new RowFile(folder.resolve(name + ".tags"), latest.width());
         try (SortedLookup known = new SortedLookup(latest);
                 RowFile.Writer next = draft.resume()) {
             if (!next.isFinished()) {
-                new TagFile(next, tagger).write(people, known);
+                new TagFile(next, latest.width(), tagger).write(people, known);
             }
         }
         Files.move(draft.path(), latest.path(), StandardCopyOption.ATOMIC_MOVE);
         return latest;
-    }
-
-    static RowFile latestIn(Path folder) {
-        return new RowFile(folder.resolve(LATEST), WIDTH);
     }
 
     static Tag tagIn(double[] row) {
@@ -110,7 +104,6 @@ final class TagFile {
 
     private void flush() throws IOException {
         Iterator<Tag> fresh = (untagged.isEmpty() ? List.<Tag>of() : tagger.tagsOf(untagged)).iterator();
-        double[] row = new double[WIDTH];
         for (Entry entry : waiting) {
             Tag tag = entry.tag.orElseGet(fresh::next);
             entry.borrower.writeTo(row, 0);

@@ -119,7 +119,7 @@ public final class Catalog {
         return Collections.unmodifiableCollection(maps.values());
     }
 
-    /** For each site that has dated any of these datasets, the earliest of those dates. */
+    /** For each site that has dated all its parts of these datasets, the earliest of those dates. Undated rows may be of any day. */
     public SortedMap<SiteId, LocalDate> asOf() {
         SortedMap<SiteId, LocalDate> dates = new TreeMap<>();
         maps.values().stream()
@@ -128,6 +128,10 @@ public final class Catalog {
                         .asOf()
                         .ifPresent(day ->
                                 dates.merge(holding.site(), day, BinaryOperator.minBy(Comparator.naturalOrder()))));
+        maps.values().stream()
+                .flatMap(map -> map.holdings().stream())
+                .filter(holding -> holding.freshness().asOf().isEmpty())
+                .forEach(holding -> dates.remove(holding.site()));
         return dates;
     }
 

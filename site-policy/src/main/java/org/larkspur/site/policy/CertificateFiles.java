@@ -35,16 +35,17 @@ public final class CertificateFiles {
             .visibility(PropertyAccessor.IS_GETTER, JsonAutoDetect.Visibility.NONE)
             .build();
 
-    private final Path folder;
+    private final Supplier<Path> folder;
     private final Supplier<List<DataVersion>> current;
 
-    CertificateFiles(Path folder, Supplier<List<DataVersion>> current) {
+    CertificateFiles(Supplier<Path> folder, Supplier<List<DataVersion>> current) {
         this.folder = folder;
         this.current = current;
     }
 
     public static CertificateFiles in(SiteStore store) {
-        CertificateFiles files = new CertificateFiles(store.folder().resolve("certified"), store::inService);
+        CertificateFiles files = new CertificateFiles(
+                () -> store.derivedFrom(store.current().version()).resolve("certified"), store::inService);
         files.dropOldVersions();
         store.onPublish(files::dropOldVersions);
         return files;
@@ -65,7 +66,7 @@ public final class CertificateFiles {
     synchronized void write(GroupedVariable subject, CertifiedGroups groups) {
         fileOf(subject).ifPresent(file -> {
             try {
-                Path draft = Files.createDirectories(folder).resolve("draft");
+                Path draft = Files.createDirectories(file.getParent()).resolve("draft");
                 try (OutputStream stored = Files.newOutputStream(draft);
                         OutputStream out = new GZIPOutputStream(stored)) {
                     out.write(JSON.writeValueAsBytes(groups));
@@ -78,10 +79,10 @@ public final class CertificateFiles {
     }
 
     private synchronized void dropOldVersions() {
-        if (!Files.isDirectory(folder)) {
+        if (!Files.isDirectory(folder.get())) {
             return;
         }
-        try (DirectoryStream<Path> all = Files.newDirectoryStream(folder)) {
+        try (DirectoryStream<Path> all = Files.newDirectoryStream(folder.get())) {
             for (Path file : all) {
                 if (current.get().stream()
                         .map(CertificateFiles::prefixOf)
@@ -96,6 +97,8 @@ public final class CertificateFiles {
 
     /** Empty for what any job can make up, such as a score, or a cohort at a site that admits any script. */
     private Optional<Path> fileOf(GroupedVariable subject) {
+        // First, so that an erasure meanwhile leaves this the old version's folder.
+        Path files = folder.get();
         DataVersion version = subject.division().snapshot().version().whole();
         if (!subject.isGuarded()
                 || !subject.asked().isEmpty()
@@ -104,7 +107,7 @@ public final class CertificateFiles {
             return Optional.empty();
         }
         String name = RULES + " " + subject.lineage();
-        return Optional.of(folder.resolve(prefixOf(version) + Sha256.hex(name) + ".json.gz"));
+        return Optional.of(files.resolve(prefixOf(version) + Sha256.hex(name) + ".json.gz"));
     }
 
     private static String prefixOf(DataVersion version) {

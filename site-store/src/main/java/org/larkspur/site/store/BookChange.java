@@ -37,7 +37,7 @@ final class BookChange {
     private final List<DatasetName> datasets;
     private final BookGroups groups;
     private final Needs needs;
-    private final boolean erases;
+    private final Erasure erasure;
     private final boolean keepsClasses;
     private final Step whole;
     private final LongPredicate isNew;
@@ -47,15 +47,16 @@ final class BookChange {
     private ClassTable.Census census;
 
     /** @param keepsClasses if not, only the rows that arrive count, and the book has no views */
-    BookChange(ServingRule site, BookTable after, int threshold, int leastPart, boolean erases, boolean keepsClasses)
+    BookChange(ServingRule site, BookTable after, int threshold, int leastPart, Erasure erasure, boolean keepsClasses)
             throws IOException {
         this.site = site;
         this.datasets = after.datasets();
-        this.erases = erases;
+        this.erasure = erasure;
         this.keepsClasses = keepsClasses;
         Declarations declared = site.settings().declared().get();
         this.groups = keepsClasses ? new BookGroups(after, declared) : new BookGroups(after);
-        this.needs = new Needs(groups, threshold, leastPart, declared.bins(), !erases && isServedIn(site.last()));
+        this.needs =
+                new Needs(groups, threshold, leastPart, declared.bins(), !erasure.isAny() && isServedIn(site.last()));
         this.whole = stepFrom(site.last(), Changes.WHOLE);
         long[] arrived = whole.turnover.arrived().stream()
                 .mapToLong(RowSample.Row::position)
@@ -142,7 +143,7 @@ final class BookChange {
             this.own = groups.views().get(view);
             this.covers = covers;
             this.beside = beside;
-            for (Publication version : site.versions().publications()) {
+            for (Publication version : answering().held()) {
                 if (!version.waitingViews().contains(own.name())) {
                     earlier.clear();
                 }
@@ -218,7 +219,7 @@ final class BookChange {
         public Needs.Counts since(Publication version) throws IOException {
             Step step = stepSince(version);
             maturedAlone.put(version, maturedAloneIn(recordIn(version), step));
-            return needs.countsIn(view, step.turnover, !erases);
+            return needs.countsIn(view, step.turnover, !erasure.isAny());
         }
 
         @Override
@@ -310,7 +311,7 @@ final class BookChange {
         Set<String> alone = maturedAloneIn(record, step);
         return needs.unmetIn(
                 view,
-                needs.countsIn(view, step.turnover, keepsClasses && !erases),
+                needs.countsIn(view, step.turnover, keepsClasses && !erasure.isAny()),
                 part -> untouched.contains(Changes.Span.of(part, own.starts()).text()),
                 flag -> alone.contains(groups.nameOf(flag)),
                 new Needs.Scope(false, view == 0));
@@ -344,12 +345,7 @@ final class BookChange {
     }
 
     private boolean keepsCodes(Step step) {
-        return groups.book().fields().stream()
-                .map(step.before::placeOf)
-                .filter(place -> place >= 0)
-                .map(place -> step.before.fields().get(place))
-                .allMatch(
-                        old -> old.column().equals(groups.columnOf(groups.book().placeOf(old))));
+        return groups.book().fields().stream().noneMatch(step.before::recodes);
     }
 
     private List<Cover> coversOf(String view, Step step) throws IOException {
@@ -360,7 +356,7 @@ final class BookChange {
         List<Cover> covers = new ArrayList<>();
         if (step.turnover.kind() == Kind.REWRITE || step.turnover.kind() == Kind.ALL_NEW) {
             List<Map<Copies, String>> copies = keepsClasses
-                    ? site.side().copiesOf(step.turnover, left, step.before, groups, erases)
+                    ? site.side().copiesOf(step.turnover, left, step.before, groups, erasure)
                     : SideTables.noneFor(groups);
             String history = rewriteIn(step).text();
             copies.forEach(own -> covers.add(new Cover(history, own, "")));
@@ -368,10 +364,10 @@ final class BookChange {
         }
         List<Part> old = partsIn(step.from);
         List<Cover> earlier = old.stream().map(part -> part.coverOf(view)).toList();
-        List<Map<Copies, String>> copies = site.side().carried(earlier, groups, erases);
+        List<Map<Copies, String>> copies = site.side().carried(earlier, step.before, groups, erasure);
         boolean ofFlags = step.turnover.kind() == Kind.FLAGS;
         List<Map<Copies, String>> later = ofFlags
-                ? site.side().copiesOf(step.turnover, left, step.before, groups, erases)
+                ? site.side().copiesOf(step.turnover, left, step.before, groups, erasure)
                 : SideTables.noneFor(groups);
         Map<String, Long> matured =
                 maturedAloneIn(view, step).stream().collect(Collectors.toMap(flag -> flag, _ -> step.before.rows()));
@@ -412,14 +408,14 @@ final class BookChange {
 
     private String classesAfter(List<Integer> views, DataVersion version) throws IOException {
         Optional<TableId> stored = storedClasses();
-        if (!keepsClasses || (keepsItsRows() && (!erases || stored.isEmpty()))) {
+        if (!keepsClasses || (keepsItsRows() && (!erasure.isAny() || stored.isEmpty()))) {
             return stored.filter(_ -> keepsClasses).map(TableId::hex).orElse("");
         }
         List<Partition> served = classes().partitions().stream()
                 .filter(partition -> views.contains(partition.view()))
                 .toList();
         return site.side()
-                .write(datasets.getFirst(), classes().serving(served, pools, version, isNew, erases))
+                .write(datasets.getFirst(), classes().serving(served, pools, version, isNew, erasure))
                 .hex();
     }
 
@@ -483,15 +479,20 @@ final class BookChange {
         return partitions;
     }
 
+    private Answering answering() {
+        return site.versions().answering().on(datasets);
+    }
+
     /** The version that answers a view now, if it has this book. */
     private Optional<Publication> versionOf(String view) {
-        return Versions.answering(site.versions().publications(), view)
+        return answering()
+                .newestFor(view)
                 .filter(version -> isServedIn(version)
                         && BookTable.of(datasets, version, site.directory()).isPresent());
     }
 
     private Step stepFrom(Publication from, String view) throws IOException {
-        BookTable before = bookIn(from);
+        BookTable before = bookIn(from).speltAs(groups.book());
         return new Step(
                 from,
                 before,

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Column;
-import org.larkspur.gate.view.ColumnStatistics;
 
 /**
  * The groups of a book's rows whose totals analysts can ask for: each part of each view, whole or by the state of one flag. The first
@@ -40,7 +39,7 @@ final class BookGroups {
         }
     }
 
-    /** A column of 0 and 1, or a text of two levels. It may have missing cells. */
+    /** See {@link BookTable#isFlag}. */
     record Flag(int field, boolean isText, boolean isOutcome) {
         int stateIn(BookTable.Rows row) {
             double cell = row.cell(field);
@@ -69,9 +68,7 @@ final class BookGroups {
         for (int at = 0; at < book.fields().size(); at++) {
             BookTable.Field field = book.fields().get(at);
             Column column = field.column();
-            if (column.levels().isEmpty()
-                    ? isZeroOrOne(book.statistics(at))
-                    : column.levels().size() == 2) {
+            if (book.isFlag(at)) {
                 boolean isOutcome = declared.outcomesOf(field.dataset()).contains(column.name());
                 flags.add(new Flag(at, !column.levels().isEmpty(), isOutcome));
             }
@@ -90,13 +87,6 @@ final class BookGroups {
         this.starts = views.stream()
                 .map(view -> view.starts.stream().mapToDouble(start -> start).toArray())
                 .toArray(double[][]::new);
-    }
-
-    private boolean isZeroOrOne(ColumnStatistics cells) {
-        double sum = cells.mean() * (double) (book.rows() - cells.nonFinite());
-        return cells.min() >= 0
-                && cells.max() <= 1
-                && Math.abs(sum - (double) (cells.nonZero() - cells.nonFinite())) < 1e-3;
     }
 
     private static List<Double> startsOf(Column column, List<Double> cuts) {

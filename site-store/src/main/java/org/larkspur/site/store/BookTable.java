@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.id.DatasetName;
@@ -12,6 +14,7 @@ import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.ingest.BorrowerHash;
 import org.larkspur.site.store.Publication.Part;
+import org.larkspur.site.store.Spellings.Spelling;
 
 /** Datasets with the same keys, such as loans and their labels, read side by side as one table. */
 final class BookTable {
@@ -24,8 +27,11 @@ final class BookTable {
     private final List<DatasetName> datasets;
     private final List<SegmentedTable> tables;
     private final List<Field> fields = new ArrayList<>();
+    /** By a later version's fields. */
+    private final Map<Field, Spelling> spellings;
 
-    BookTable(List<DatasetName> datasets, List<SegmentedTable> tables) {
+    private BookTable(List<DatasetName> datasets, List<SegmentedTable> tables, Map<Field, Spelling> spellings) {
+        this.spellings = spellings;
         this.datasets = datasets;
         this.tables = tables;
         for (int table = 0; table < tables.size(); table++) {
@@ -46,8 +52,38 @@ final class BookTable {
                 .toList();
         return tables.size() == datasets.size()
                         && tables.stream().map(SegmentedTable::keys).distinct().count() == 1
-                ? Optional.of(new BookTable(datasets, tables))
+                ? Optional.of(new BookTable(datasets, tables, Map.of()))
                 : Optional.empty();
+    }
+
+    /** The same rows, to be read in a later version's {@link Spellings}. */
+    BookTable speltAs(BookTable later) throws IOException {
+        return new BookTable(datasets, tables, Spellings.between(this, later));
+    }
+
+    /** Copies of some rows of this version, to be read as it is. */
+    BookTable withRows(List<DatasetName> some, List<SegmentedTable> copies) {
+        return new BookTable(some, copies, spellings);
+    }
+
+    /** Whether it has that field of a later version, with other codes or under another name. */
+    boolean recodes(Field later) {
+        return placeOf(later) >= 0
+                && (spellings.containsKey(later)
+                        || !fields.get(placeOf(later)).column.equals(later.column));
+    }
+
+    /** A column of 0 and 1, or a text of two levels. It may have missing cells. */
+    boolean isFlag(int field) {
+        List<String> levels = fields.get(field).column.levels();
+        if (!levels.isEmpty()) {
+            return levels.size() == 2;
+        }
+        ColumnStatistics cells = statistics(field);
+        double sum = cells.mean() * (double) (rows() - cells.nonFinite());
+        return cells.min() >= 0
+                && cells.max() <= 1
+                && Math.abs(sum - (double) (cells.nonZero() - cells.nonFinite())) < 1e-3;
     }
 
     List<DatasetName> datasets() {
@@ -91,9 +127,10 @@ final class BookTable {
 
     /** The place of another version's field here, or -1. */
     int placeOf(Field other) {
+        Field own = spellings.containsKey(other) ? spellings.get(other).earlier() : other;
         return IntStream.range(0, fields.size())
-                .filter(at -> fields.get(at).dataset.equals(other.dataset)
-                        && fields.get(at).column.name().equals(other.column.name()))
+                .filter(at -> fields.get(at).dataset.equals(own.dataset)
+                        && fields.get(at).column.name().equals(own.column.name()))
                 .findFirst()
                 .orElse(-1);
     }
@@ -111,22 +148,20 @@ final class BookTable {
     final class Rows implements AutoCloseable {
         private final StoredRows.Cursor[] cursors = new StoredRows.Cursor[tables.size()];
         private final Field[] sources;
-        /** By the source's code. Null where a cell is taken as it is. */
-        private final double[][] codes;
+        /** Null where a cell is taken as it is. */
+        private final DoubleUnaryOperator[] codes;
 
         private long position;
 
         private Rows(BookTable target, BitSet wanted) {
             sources = new Field[target.fields.size()];
-            codes = new double[sources.length][];
+            codes = new DoubleUnaryOperator[sources.length];
             List<BitSet> read = tables.stream().map(_ -> new BitSet()).toList();
             wanted.stream().forEach(at -> {
                 int own = target == BookTable.this ? at : placeOf(target.fields.get(at));
                 if (own >= 0) {
                     sources[at] = fields.get(own);
-                    codes[at] = codesOf(
-                            sources[at].column.levels(),
-                            target.fields.get(at).column.levels());
+                    codes[at] = target == BookTable.this ? null : codesOf(sources[at], target.fields.get(at));
                     read.get(sources[at].table).set(sources[at].index);
                 }
             });
@@ -137,12 +172,19 @@ final class BookTable {
             }
         }
 
-        private static double[] codesOf(List<String> own, List<String> target) {
-            return own.equals(target)
-                    ? null
-                    : own.stream()
-                            .mapToDouble(level -> target.contains(level) ? target.indexOf(level) + 1 : FOREIGN)
-                            .toArray();
+        private DoubleUnaryOperator codesOf(Field source, Field target) {
+            List<String> own = source.column.levels();
+            List<String> later = target.column.levels();
+            if (spellings.containsKey(target)) {
+                Map<Double, Double> cells = spellings.get(target).cells();
+                return cell -> cells.getOrDefault(cell, FOREIGN);
+            } else if (own.equals(later)) {
+                return null;
+            }
+            double[] byCode = own.stream()
+                    .mapToDouble(level -> later.contains(level) ? later.indexOf(level) + 1 : FOREIGN)
+                    .toArray();
+            return cell -> Double.isNaN(cell) ? cell : byCode.length == 0 ? FOREIGN : byCode[(int) cell - 1];
         }
 
         boolean hasRow() throws IOException {
@@ -172,15 +214,17 @@ final class BookTable {
         double cell(int field) {
             Field source = sources[field];
             double cell = source == null ? Double.NaN : cursors[source.table].cell(source.index) + 0.0;
-            if (codes[field] == null || Double.isNaN(cell)) {
-                return cell;
-            }
-            return codes[field].length == 0 ? FOREIGN : codes[field][(int) cell - 1];
+            return codes[field] == null ? cell : codes[field].applyAsDouble(cell);
+        }
+
+        /** Whether the target's column could hold that cell. */
+        boolean fits(int field) {
+            return codes[field] == null || cell(field) != FOREIGN;
         }
 
         /** Whether the target's columns could hold all its cells. */
         boolean fits() {
-            return IntStream.range(0, codes.length).noneMatch(at -> codes[at] != null && cell(at) == FOREIGN);
+            return IntStream.range(0, codes.length).allMatch(this::fits);
         }
 
         /** Of a linked range's row. */

@@ -219,14 +219,18 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
      *
      * @param pools of the views that are served only in part. Those keep their stored groups, and a row its class of then, until its
      *     segment is served alone
-     * @param erases whether the keys that the version lacks must go. A group that had one is then forgotten
+     * @param erasure if it is any, the keys that the version lacks must go. A group that had one is then forgotten
      */
     RowSource serving(
-            List<Partition> served, Map<Integer, Pools> pools, DataVersion version, LongPredicate isNew, boolean erases)
+            List<Partition> served,
+            Map<Integer, Pools> pools,
+            DataVersion version,
+            LongPredicate isNew,
+            Erasure erasure)
             throws IOException {
         int[] ofGroups = IntStream.range(0, partitions.size()).map(Known::group).toArray();
         Set<List<Long>> forgotten = new HashSet<>();
-        if (erases) {
+        if (erasure.isAny()) {
             walk(
                     groups.book(),
                     (_, known, row) -> IntStream.of(ofGroups)
@@ -235,7 +239,7 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
         }
         return rewritten(version, groups.book(), partitions, served, pools, (known, row) -> {
             known.renew(row, isNew);
-            for (int at = 0; erases && at < ofGroups.length; at++) {
+            for (int at = 0; erasure.isAny() && at < ofGroups.length; at++) {
                 if (forgotten.contains(List.of((long) ofGroups[at], known.all[ofGroups[at]]))) {
                     known.all[ofGroups[at]] = 0;
                 }
@@ -245,7 +249,7 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
                 // Every view has been served since it left, so it can give no more cover.
                 known.setClasses(CoverRule.UNKNOWN);
             }
-            return row != null || !erases;
+            return row != null || !erasure.isAny();
         });
     }
 

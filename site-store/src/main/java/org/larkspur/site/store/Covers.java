@@ -17,9 +17,10 @@ import java.util.stream.Stream;
  *
  * @param classes names its {@link ClassTable}, or is empty
  * @param views by name, and the {@link #comparisonOf comparisons} of each. A view that is left out has the cover of the whole book
+ * @param beside names the dataset's tables that may answer while this one is current: see {@link Answering}. Empty if any may
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
-public record Covers(String classes, Map<String, Cover> views) {
+public record Covers(String classes, Map<String, Cover> views, List<String> beside) {
     public static final Covers NONE = new Covers("", Map.of());
 
     /** The tables that hold copies of changed rows: see {@link Changes}. */
@@ -111,6 +112,14 @@ public record Covers(String classes, Map<String, Cover> views) {
         views = Collections.unmodifiableMap(new TreeMap<>(views));
     }
 
+    Covers(String classes, Map<String, Cover> views) {
+        this(classes, views, List.of());
+    }
+
+    boolean allowBeside(TableId earlier) {
+        return beside.isEmpty() || beside.contains(earlier.hex());
+    }
+
     static Covers read(JsonNode json) {
         Map<String, Cover> views = new TreeMap<>();
         json.path("views").forEachEntry((name, cover) -> {
@@ -131,7 +140,10 @@ public record Covers(String classes, Map<String, Cover> views) {
                                     .toList(),
                             new ServedCuts(numbersIn(cover.at("/cuts/summed")), numbersIn(cover.at("/cuts/counted")))));
         });
-        return new Covers(json.path("classes").asText(), views);
+        return new Covers(
+                json.path("classes").asText(),
+                views,
+                json.path("beside").valueStream().map(JsonNode::asText).toList());
     }
 
     private static List<Double> numbersIn(JsonNode list) {

@@ -7,15 +7,14 @@ import org.larkspur.algebra.id.DataVersion;
  * The versions of one lender for which a partner needs a range.
  *
  * @param served oldest first. The last is the current one, and each other answers some view
- * @param erasure names the lender's last erasure, if it has had one. A range from before that may hold the erased borrower
  */
-public record LenderVersions(List<DataVersion> served, String erasure) {
+public record LenderVersions(List<DataVersion> served) {
     public LenderVersions {
         served = List.copyOf(served);
     }
 
     public static LenderVersions only(DataVersion version) {
-        return new LenderVersions(List.of(version), "");
+        return new LenderVersions(List.of(version));
     }
 
     public DataVersion current() {

@@ -28,13 +28,34 @@ import org.slf4j.LoggerFactory;
 public final class LendersTerms {
     private static final Logger LOG = LoggerFactory.getLogger(LendersTerms.class);
 
+    public static final String FOLDER = "lenders-terms";
+    /**
+     * A folder beside it, with a file for each lender whose ranges were made before versions counted erasures. Any of them that the
+     * lender no longer serves is taken for erased.
+     */
+    public static final String UNHEARD = "unheard-lenders";
+
     /** It has a file for each lender: a checksum, and then the terms. */
     private final Path folder;
 
     private final Map<SiteId, Optional<LinkWire.Terms>> known = new ConcurrentHashMap<>();
 
-    LendersTerms(Path folder) {
-        this.folder = folder;
+    LendersTerms(Path archiveFolder) {
+        this.folder = archiveFolder.resolve(FOLDER);
+    }
+
+    boolean isUnheard(SiteId lender) {
+        return Files.exists(folder.resolveSibling(UNHEARD).resolve(lender.name()));
+    }
+
+    void noteHeard(SiteId lender) throws IOException {
+        Files.deleteIfExists(folder.resolveSibling(UNHEARD).resolve(lender.name()));
+    }
+
+    /** Of a lender that has withdrawn. Its ranges are in no job from now on. */
+    public synchronized void drop(SiteId lender) throws IOException {
+        known.put(lender, Optional.empty());
+        Files.deleteIfExists(folder.resolve(lender.name()));
     }
 
     /** They bind at once, even if they cannot be stored. */

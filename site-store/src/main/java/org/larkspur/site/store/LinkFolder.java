@@ -6,9 +6,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.ingest.BorrowerColumns;
@@ -18,40 +22,102 @@ import org.larkspur.ingest.RowSource;
 import org.larkspur.ingest.SortedRows;
 import org.larkspur.site.store.Publication.Part;
 
-/** The files with which links are made, on the state disk. All can be made again. */
+/** The files with which links are made, among the {@link DerivedFiles}. */
 public final class LinkFolder {
     /** A sort holds up to two and a half times as much. */
     private static final int SORT_BYTES = 4 << 20;
 
     private static final String SORTED = ".by-borrower";
+    private static final String LATEST_TAGS = "latest.tags";
 
-    private final Path folder;
+    private final Supplier<Path> derived;
     private final TableDirectory directory;
     private final Secret siteSecret;
 
-    LinkFolder(StoreSettings settings, TableDirectory directory) {
-        this.folder = settings.folder().resolve("links");
+    LinkFolder(StoreSettings settings, TableDirectory directory, Supplier<Path> derived) {
+        this.derived = derived;
         this.directory = directory;
         this.siteSecret = settings.siteSecret();
     }
 
     /** At a lender. */
-    public Path lentTo(SiteId partner) {
-        return folder.resolve("lent-to").resolve(partner.name());
+    public Path lentTo(SiteId partner, DatasetName own) {
+        return tagsOf(own).resolve("lent-to").resolve(partner.name());
     }
 
     /** At a partner. */
-    public Path lentBy(SiteId lender, DatasetName dataset) {
-        return folder.resolve("lent-by").resolve(lender.name()).resolve(dataset.name());
+    public Path lentBy(SiteId lender, DataVersion version, DatasetName dataset) {
+        return listsOf(lender, version).resolve(dataset.name());
     }
 
-    public Path tagsOf(DatasetName dataset) {
-        return folder.resolve("tags").resolve(dataset.name());
+    private Path listsOf(SiteId lender, DataVersion version) {
+        return listsOf(lender).resolve(Long.toString(version.erasures()));
+    }
+
+    private Path listsOf(SiteId lender) {
+        return folder().resolve("lent-by").resolve(lender.name());
+    }
+
+    /** Deletes what the lender had begun to send before its last erasure or, without a version, all that it has sent. */
+    void dropListsOf(SiteId lender, Optional<DataVersion> current) throws IOException {
+        OrphanedFiles.delete(
+                listsOf(lender),
+                current.map(own -> Set.of(listsOf(lender, own))).orElse(Set.of()));
+    }
+
+    /** At a partner. */
+    public Path ownTags(DatasetName dataset) {
+        return tagsOf(dataset).resolve("own");
+    }
+
+    private Path tagsOf(DatasetName dataset) {
+        return folder().resolve("tags").resolve(dataset.name());
+    }
+
+    /** Each row has a borrower, the two halves of its tag's first eight bytes, and the rest. They are in the order of the borrowers. */
+    public static RowFile latestTagsIn(Path folder) {
+        return new RowFile(folder.resolve(LATEST_TAGS), BorrowerHash.CELLS + 3);
+    }
+
+    /** Gives another folder the tags of the people whom the dataset still has, since each takes curve arithmetic to make again. */
+    void copyTags(Part source, LinkFolder target) throws IOException {
+        Path tags = tagsOf(source.dataset());
+        if (Files.notExists(tags)) {
+            return;
+        }
+        List<Path> found;
+        try (Stream<Path> all = Files.walk(tags)) {
+            found = all.filter(file -> file.endsWith(LATEST_TAGS)).toList();
+        }
+        for (Path file : found) {
+            RowSource people = byBorrower(StoredBorrowers.of(directory.table(source.table()), source.dataset()));
+            RowFile copy = latestTagsIn(target.tagsOf(source.dataset()).resolve(tags.relativize(file.getParent())));
+            Files.deleteIfExists(copy.path());
+            List<BorrowerHash> alike = new ArrayList<>();
+            try (SortedLookup known = new SortedLookup(latestTagsIn(file.getParent()))) {
+                copy.filledFrom(sink -> people.sendTo((high, cells, from) -> {
+                    BorrowerHash person = BorrowerHash.in(cells, from);
+                    alike.removeIf(other -> other.high() != high);
+                    if (!alike.contains(person)) {
+                        alike.add(person);
+                        Optional<double[]> row =
+                                known.find(high, own -> BorrowerHash.in(own, 0).equals(person));
+                        if (row.isPresent()) {
+                            sink.accept(high, row.get(), 0);
+                        }
+                    }
+                }));
+            }
+        }
+    }
+
+    private Path folder() {
+        return derived.get().resolve("links");
     }
 
     /** The same rows in the order of their keys. It takes the same memory however many they are. */
     public RowSource sorted(RowSource rows) throws IOException {
-        return new SortedRows(rows, Files.createDirectories(folder).resolve(UUID.randomUUID() + ".runs"), SORT_BYTES);
+        return new SortedRows(rows, Files.createDirectories(folder()).resolve(UUID.randomUUID() + ".runs"), SORT_BYTES);
     }
 
     /**
@@ -90,7 +156,7 @@ public final class LinkFolder {
                 }));
         StoredBorrowers.require(table, source.dataset());
         List<BorrowerHash> alike = new ArrayList<>();
-        return new RowFile(folder.resolve(source.table().hex() + SORTED), row.length)
+        return new RowFile(folder().resolve(source.table().hex() + SORTED), row.length)
                 .filledFrom(sink -> sorted(rows).sendTo((high, cells, from) -> {
                     BorrowerHash next = BorrowerHash.in(cells, from);
                     alike.removeIf(other -> other.high() != high);
@@ -114,12 +180,12 @@ public final class LinkFolder {
         return HexFormat.of().formatHex(siteSecret.derive("people " + sum[0].high() + " " + sum[0].low()), 0, 16);
     }
 
-    /** Deletes the sorted copies of tables that the site no longer has for its current ones, since an erasure must reach those too. */
+    /** Deletes the sorted copies of tables that the site no longer has for its current ones. */
     synchronized void keepCopiesOf(List<Part> current) throws IOException {
-        if (Files.isDirectory(folder)) {
+        if (Files.isDirectory(folder())) {
             List<String> wanted =
                     current.stream().map(part -> part.table().hex() + SORTED).toList();
-            try (Stream<Path> files = Files.list(folder)) {
+            try (Stream<Path> files = Files.list(folder())) {
                 for (Path file : files.toList()) {
                     String name = file.getFileName().toString();
                     if (name.endsWith(SORTED) && !wanted.contains(name)) {

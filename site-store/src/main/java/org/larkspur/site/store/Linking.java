@@ -1,11 +1,8 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.SecureRandom;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,7 +18,6 @@ import org.larkspur.gate.Rules;
 import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
-import org.larkspur.protocol.disk.Durable;
 import org.larkspur.site.store.Publication.Part;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,14 +35,11 @@ public final class Linking {
     }
 
     interface Publish {
-        /** @param erases whether the earlier versions must go */
-        void the(Tables tables, boolean erases) throws IOException;
+        void the(Tables tables, Erasure erasure) throws IOException;
     }
 
     /** The last column of a linked dataset. */
     public static final Column FOUND = new Column("found", Column.Kind.BOOLEAN, List.of());
-
-    private static final String ERASURE = "last-erasure";
 
     private final Publisher publisher;
     private final StoreSettings settings;
@@ -58,29 +51,41 @@ public final class Linking {
     private final LinkedRange ranges;
     private final LendersTerms terms;
     private final Set<LinkTerms.Failure> failures = ConcurrentHashMap.newKeySet();
-    private volatile String erasure;
 
-    Linking(Publisher publisher, TableImporter importer, Versions versions, Publish publish, Runnable announce)
-            throws IOException {
+    Linking(Publisher publisher, TableImporter importer, Versions versions, Publish publish, Runnable announce) {
         this.publisher = publisher;
         this.settings = publisher.settings();
         this.directory = publisher.directory();
         this.versions = versions;
         this.publish = publish;
         this.announce = announce;
-        this.folder = new LinkFolder(settings, directory);
+        this.folder = new LinkFolder(settings, directory, () -> new DerivedFiles(settings).of(versions.currentName()));
         this.ranges = new LinkedRange(settings, directory, importer, folder);
-        this.terms = new LendersTerms(settings.archiveFolder().resolve("lenders-terms"));
-        Path noted = settings.archiveFolder().resolve(ERASURE);
-        this.erasure = Files.exists(noted) ? HexFormat.of().formatHex(Files.readAllBytes(noted)) : "";
+        this.terms = new LendersTerms(settings.archiveFolder());
     }
 
     public LendersTerms terms() {
         return terms;
     }
 
-    public LinkFolder folder() {
-        return folder;
+    public RangeKeepers keepers() {
+        return new RangeKeepers(settings);
+    }
+
+    /** For what is made from the rows of that version of this site's. */
+    public LinkFolder folderOf(DataVersion version) {
+        return new LinkFolder(settings, directory, () -> new DerivedFiles(settings).of(version));
+    }
+
+    /** Before an erasure is recorded. A tag that is not carried over is only made again. */
+    void carryTagsOver(Publication next) {
+        try {
+            for (Part source : next.ownParts()) {
+                folder.copyTags(source, folderOf(next.version()));
+            }
+        } catch (IOException | UncheckedIOException e) {
+            LOG.warn("The next private match begins from nothing: {}", e.toString());
+        }
     }
 
     /** Each row's {@link BorrowerColumns}, with its position for a key. The pin must stay open while they are read. */
@@ -120,6 +125,7 @@ public final class Linking {
      */
     public void link(DatasetName dataset, People.Lent lent, RowSource borrowers, LenderVersions lenders)
             throws IOException {
+        Erasure erasure = erasureOf(slotsOf(dataset, lent.lender()), dataset, lent.lender(), lenders);
         publish.the(
                 () -> {
                     Publication served = versions.publications().getLast();
@@ -127,24 +133,20 @@ public final class Linking {
                     if (!lent.matchedWith().isEmpty() && !lent.matchedWith().equals(folder.peopleOf(source))) {
                         throw new IOException("the site has published other people during the private match");
                     }
-                    RangeSlots own = RangeSlots.of(served, dataset, lent.lender());
+                    RangeSlots own = slotsOf(dataset, lent.lender());
                     List<Part> made = ranges.make(source, lent, own.slotFor(lent.version(), lenders), borrowers);
-                    return judged(served, dataset, own.with(made, lenders).parts());
+                    return judged(served, dataset, own.with(made, lenders).parts(), erasure);
                 },
-                slotsOf(dataset, lent.lender()).hasErasedRows(lenders));
+                erasure);
     }
 
-    /** At a lender, before an erasure takes effect. Its partners then give up the ranges that they have. */
-    void noteErasure() throws IOException {
-        byte[] name = new byte[Long.BYTES];
-        new SecureRandom().nextBytes(name);
-        Durable.write(settings.archiveFolder().resolve(ERASURE), name);
-        erasure = HexFormat.of().formatHex(name);
+    private static Erasure erasureOf(RangeSlots slots, DatasetName dataset, SiteId lender, LenderVersions lenders) {
+        return slots.hasErasedRows(lenders) ? Erasure.ofRanges(dataset, lender) : Erasure.NONE;
     }
 
     /** What this site's partners need ranges for. Waits for no disk. */
     public LenderVersions toLend() {
-        return new LenderVersions(versions.inService().reversed(), erasure);
+        return new LenderVersions(versions.inService().reversed());
     }
 
     /** The lender's versions for which one of this site's datasets needs a range, in the order in which to link them. */
@@ -154,27 +156,51 @@ public final class Linking {
 
     /** Gives up the ranges for versions that the lender has erased, or needs for no view any more. */
     public void follow(SiteId lender, LenderVersions lenders) throws IOException {
+        folder.dropListsOf(lender, Optional.of(lenders.current()));
+        boolean hasErasedRows = false;
         for (Part source : versions.publications().getLast().ownParts()) {
-            RangeSlots before = slotsOf(source.dataset(), lender);
+            DatasetName dataset = source.dataset();
+            RangeSlots before = slotsOf(dataset, lender);
             if (!before.following(lenders).equals(before)) {
+                Erasure erasure = erasureOf(before, dataset, lender, lenders);
                 publish.the(
                         () -> judged(
                                 versions.publications().getLast(),
-                                source.dataset(),
-                                slotsOf(source.dataset(), lender)
-                                        .following(lenders)
-                                        .parts()),
-                        before.hasErasedRows(lenders));
+                                dataset,
+                                slotsOf(dataset, lender).following(lenders).parts(),
+                                erasure),
+                        erasure);
             }
+            hasErasedRows |= before.hasErasedRows(lenders);
+        }
+        if (!hasErasedRows) {
+            terms.noteHeard(lender);
         }
     }
 
+    /** Erases all that the site has of a lender that no longer shares its borrowers with it. */
+    public void deleteRangesOf(SiteId lender) throws IOException {
+        terms.drop(lender);
+        folder.dropListsOf(lender, Optional.empty());
+        for (Part source : versions.publications().getLast().ownParts()) {
+            Erasure erasure = Erasure.ofRanges(source.dataset(), lender);
+            if (!slotsOf(source.dataset(), lender).parts().isEmpty()) {
+                publish.the(
+                        () -> versions.publications().getLast().parts().stream()
+                                .filter(part -> part.people().isRangeOf(source.dataset()) && !erasure.reaches(part))
+                                .toList(),
+                        erasure);
+            }
+        }
+        terms.noteHeard(lender);
+    }
+
     private RangeSlots slotsOf(DatasetName dataset, SiteId lender) {
-        return RangeSlots.of(versions.publications().getLast(), dataset, lender);
+        return RangeSlots.of(versions.publications().getLast(), dataset, lender, terms);
     }
 
     /** The tables of a publication, with their people counted, and with new ranges for those that are linked. */
-    List<Part> completed(List<Part> delivered, boolean erases) throws IOException {
+    List<Part> completed(List<Part> delivered, Erasure erasure) throws IOException {
         Optional<Publication> served =
                 versions.publications().reversed().stream().findFirst();
         List<Part> parts = new ArrayList<>();
@@ -186,14 +212,15 @@ public final class Linking {
                                 .formatted(part.dataset()));
             } else if (!isOwn(part)) {
                 parts.add(part);
-            } else if (before.filter(old ->
-                            old.table().equals(part.table()) && old.currencies().equals(part.currencies()))
+            } else if (before.filter(old -> !erasure.reaches(old)
+                            && old.table().equals(part.table())
+                            && old.currencies().equals(part.currencies()))
                     .isPresent()) {
                 parts.add(part.with(before.get().people()));
             } else {
                 parts.add(part.with(new People(rowsPerPerson(part), Optional.empty())));
                 forget(failure -> failure.dataset().equals(part.dataset()));
-                parts.addAll(served.isPresent() ? rangesFor(part, served.get(), erases) : List.of());
+                parts.addAll(served.isPresent() ? rangesFor(part, served.get(), erasure) : List.of());
             }
         }
         return parts;
@@ -220,7 +247,7 @@ public final class Linking {
     }
 
     /** A private match knows nothing of the people who came after it, so its range must then wait for the next. */
-    private List<Part> rangesFor(Part source, Publication served, boolean erases) throws IOException {
+    private List<Part> rangesFor(Part source, Publication served, Erasure erasure) throws IOException {
         List<Part> old = LinkedRange.allOf(served, source.dataset());
         if (old.isEmpty()) {
             return old;
@@ -235,7 +262,7 @@ public final class Linking {
             if (!link.isStale()
                     && (lent.matchedWith().isEmpty() || lent.matchedWith().equals(people))) {
                 fresh.addAll(made);
-            } else if (erases) {
+            } else if (erasure.isAny()) {
                 made.forEach(part -> fresh.add(part.with(part.people().stale())));
             } else {
                 requireLawfulChange(made, served);
@@ -243,7 +270,7 @@ public final class Linking {
                 fresh.add(served.part(made.getLast().dataset()).orElseThrow());
             }
         }
-        return judged(served, source.dataset(), fresh);
+        return judged(served, source.dataset(), fresh, erasure);
     }
 
     /**
@@ -260,26 +287,44 @@ public final class Linking {
                         .between(before, directory.table(list.table()), list.dataset())
                         .altered()
                 > 0) {
-            publisher.prepare(versions, made, Optional.empty(), _ -> {});
+            publisher.prepare(versions, made, Optional.empty(), _ -> {}, Erasure.NONE);
         }
     }
 
-    /** All the ranges and lists of the dataset. A lender that has any among the fresh ones has only those. */
-    private List<Part> judged(Publication served, DatasetName dataset, List<Part> fresh) throws IOException {
+    /**
+     * All the ranges and lists of the dataset. A lender that has any among the fresh ones has only those. No rule may refuse an
+     * erasure, so a range that breaks one is then stored, and kept from jobs until a later link passes.
+     */
+    private List<Part> judged(Publication served, DatasetName dataset, List<Part> fresh, Erasure erasure)
+            throws IOException {
         Set<SiteId> replaced = fresh.stream().map(Linking::lenderOf).collect(Collectors.toSet());
         List<Part> all = new ArrayList<>(fresh);
         served.parts().stream()
                 .filter(part -> part.people().isRangeOf(dataset) && !replaced.contains(lenderOf(part)))
                 .forEach(all::add);
         Set<SiteId> changed = fresh.stream()
-                .filter(part -> !served.part(part.dataset()).map(Part::table).equals(Optional.of(part.table())))
+                .filter(part -> served.part(part.dataset())
+                        .filter(old -> old.table().equals(part.table())
+                                && (!old.people().isStale() || part.people().isStale()))
+                        .isEmpty())
                 .map(Linking::lenderOf)
                 .collect(Collectors.toSet());
         LinkRule rule = new LinkRule(
                 new Rules(settings.threshold().getAsInt()),
                 all.stream().filter(part -> part.people().isList()).toList(),
                 directory);
-        rule.check(changed);
+        for (SiteId lender : changed) {
+            try {
+                rule.check(Set.of(lender));
+            } catch (ImportException tooFew) {
+                if (!erasure.isAny()) {
+                    throw tooFew;
+                }
+                LOG.error("After the erasure no job can read the rows of {}: {}", lender, tooFew.getMessage());
+                all.replaceAll(part ->
+                        lenderOf(part).equals(lender) ? part.with(part.people().stale()) : part);
+            }
+        }
         int most = People.rowsPerPerson(rule.rowsPerPerson(), dataset);
         return all.stream()
                 .map(part -> part.with(part.people().withRowsInAll(most)))

@@ -40,7 +40,7 @@ final class MissedPublication {
         NumberedVersion own = files.record().latest();
         return get().filter(seen -> !seen.hasContentOf(own))
                 .map(seen ->
-                        "the site has published %s, but %s has only %s, so nothing is served and nothing is deleted. Stop the site and put back a newer mark_dir or state_dir, or publish the missing rows again, with their .json files. To go on without them%s, run: touch %s"
+                        "the site has published %s, but %s has only %s, so nothing is served and nothing is deleted. Stop the site and put back a newer mark_dir or state_dir, or publish the missing rows again, with their .json files. To go on without them%s, %srun: touch %s"
                                 .formatted(
                                         seen.describe(),
                                         folder.resolve(VersionFiles.LIST),
@@ -49,6 +49,10 @@ final class MissedPublication {
                                                 : own.describe(),
                                         seen.number() == VersionRecord.UNNUMBERED
                                                 ? ", or if you replaced that version before the upgrade and no disk was put back"
+                                                : "",
+                                        lacksAnErasure(seen)
+                                                ? "first erase again the rows that were erased meanwhile, with %s, and then "
+                                                        .formatted(PublishRequest.ERASE_FLAG)
                                                 : "",
                                         consentTo(seen)));
     }
@@ -60,7 +64,8 @@ final class MissedPublication {
             return;
         }
         VersionRecord record = files.record();
-        if (seen.get().hasContentOf(record.latest()) || Files.exists(consentTo(seen.get()))) {
+        if (seen.get().hasContentOf(record.latest())
+                || (Files.exists(consentTo(seen.get())) && !lacksAnErasure(seen.get()))) {
             files.update(record.superseding(seen.get()));
             synchronized (this) {
                 missed = missed.filter(Predicate.not(files.record()::follows));
@@ -69,6 +74,11 @@ final class MissedPublication {
         } else if (!record.equals(record.missing(seen))) {
             files.update(record.missing(seen));
         }
+    }
+
+    /** To accept that loss would serve erased rows again. */
+    private boolean lacksAnErasure(NumberedVersion seen) {
+        return seen.version().erasures() > files.record().latest().version().erasures();
     }
 
     private Path consentTo(NumberedVersion seen) {

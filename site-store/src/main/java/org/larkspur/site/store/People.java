@@ -28,15 +28,8 @@ public record People(int rowsPerPerson, Optional<Link> link) {
      *
      * @param follows the lender's dataset
      * @param matchedWith names the partner's people at the time of a private match. Empty if the lender named every borrower
-     * @param erasure see {@link LenderVersions}
      */
-    public record Lent(
-            SiteId lender,
-            DatasetName follows,
-            DataVersion version,
-            KeyDigest keys,
-            String matchedWith,
-            String erasure) {}
+    public record Lent(SiteId lender, DatasetName follows, DataVersion version, KeyDigest keys, String matchedWith) {}
 
     /**
      * Of the two tables that a partner keeps for one lender: see {@link LinkedRange}.
@@ -134,8 +127,7 @@ public record People(int rowsPerPerson, Optional<Link> link) {
                 new KeyDigest(
                         json.required("keys_high").asLong(),
                         json.required("keys_low").asLong()),
-                json.required("matched_with").asText(),
-                json.path("erasure").asText());
+                json.required("matched_with").asText());
         return new People(
                 rows,
                 Optional.of(new Link(
@@ -157,7 +149,6 @@ public record People(int rowsPerPerson, Optional<Link> link) {
                         .put("keys_high", own.lent.keys.high())
                         .put("keys_low", own.lent.keys.low())
                         .put("matched_with", own.lent.matchedWith)
-                        .put("erasure", own.lent.erasure)
                         .put("is_list", own.isList)
                         .put("is_stale", own.isStale)
                         .put("rows_per_person_in_all", own.rowsPerPersonInAll)

@@ -103,6 +103,10 @@ public record Publication(DataVersion version, List<Part> parts) {
             return with(whole.history(), new Covers(classes, own));
         }
 
+        Part withBeside(List<String> tables) {
+            return with(history, new Covers(covers.classes(), covers.views(), tables));
+        }
+
         Cover coverOf(String view) {
             Cover whole = covers.views().getOrDefault(Changes.WHOLE, Cover.PLAIN);
             return view.equals(Changes.WHOLE) || !covers.views().containsKey(view)
@@ -166,6 +170,10 @@ public record Publication(DataVersion version, List<Part> parts) {
                         + part.people().link().map(People.Link::text).orElse(""))
                 .collect(Collectors.joining(" ", "version ", ""));
         return new Publication(new DataVersion(HexFormat.of().formatHex(siteSecret.derive(content), 0, 12)), sorted);
+    }
+
+    Publication afterErasures(long count) {
+        return new Publication(version.afterErasures(count), parts);
     }
 
     /** Those that its owner has delivered, without the tables that the site has made for links. */

@@ -15,16 +15,19 @@ import org.larkspur.site.store.Publication.Part;
  * slot for as long as the lender answers some view from its version.
  *
  * @param parts the ranges and their lists
+ * @param mayHaveMissedOne whether the lender may have made an erasure that its versions do not count: see {@link LendersTerms#UNHEARD}
  */
-record RangeSlots(List<Part> parts) {
-    static RangeSlots of(Publication publication, DatasetName dataset, SiteId lender) {
-        return new RangeSlots(publication.parts().stream()
-                .filter(part -> part.people()
-                        .link()
-                        .filter(link ->
-                                link.dataset().equals(dataset) && link.lender().equals(lender))
-                        .isPresent())
-                .toList());
+record RangeSlots(List<Part> parts, boolean mayHaveMissedOne) {
+    static RangeSlots of(Publication publication, DatasetName dataset, SiteId lender, LendersTerms terms) {
+        return new RangeSlots(
+                publication.parts().stream()
+                        .filter(part -> part.people()
+                                .link()
+                                .filter(link -> link.dataset().equals(dataset)
+                                        && link.lender().equals(lender))
+                                .isPresent())
+                        .toList(),
+                terms.isUnheard(lender));
     }
 
     /** The versions that are still to be linked, oldest first. One that was passed over stays so, since ranges only go forward. */
@@ -60,26 +63,31 @@ record RangeSlots(List<Part> parts) {
                 .findFirst()
                 .orElseThrow();
         others.forEach(part -> all.add(slotOf(part) == fresh.slot() ? LinkedRange.movedTo(free, part) : part));
-        return new RangeSlots(all);
+        return new RangeSlots(all, mayHaveMissedOne);
     }
 
     /** Without the ranges that no job can use any more. The latest stays, but after an erasure no job sees it. */
     RangeSlots following(LenderVersions versions) {
-        return new RangeSlots(parts.stream()
-                .filter(part -> slotOf(part) == 0 || isNeeded(part, versions))
-                .map(part -> isErased(part, versions) ? part.with(part.people().stale()) : part)
-                .toList());
+        return new RangeSlots(
+                parts.stream()
+                        .filter(part -> slotOf(part) == 0 || isNeeded(part, versions))
+                        .map(part -> isErased(part, versions)
+                                ? part.with(part.people().stale())
+                                : part)
+                        .toList(),
+                mayHaveMissedOne);
     }
 
     boolean hasErasedRows(LenderVersions versions) {
         return parts.stream().anyMatch(part -> isErased(part, versions));
     }
 
-    private static boolean isErased(Part part, LenderVersions versions) {
-        return !linkOf(part).lent().erasure().equals(versions.erasure());
+    private boolean isErased(Part part, LenderVersions versions) {
+        return versionOf(part).erasures() < versions.current().erasures()
+                || (mayHaveMissedOne && !versions.served().contains(versionOf(part)));
     }
 
-    private static boolean isNeeded(Part part, LenderVersions versions) {
+    private boolean isNeeded(Part part, LenderVersions versions) {
         return versions.served().contains(versionOf(part)) && !isErased(part, versions);
     }
 

@@ -27,15 +27,6 @@ record ServingRule(
         SideTables side,
         Versions versions,
         List<Part> known) {
-    /** What happens to a version that lacks cover. */
-    enum Otherwise {
-        WAITS,
-        /** It replaces the earlier ones all the same, and the books that lack cover answer nothing. */
-        CLOSES,
-        /** The site has served it before, and has lost the record. */
-        SERVES
-    }
-
     /** @param lack if there is one, the version must wait, and nothing is recorded of it */
     record Ruling(Publication publication, Optional<String> lack) {}
 
@@ -44,32 +35,38 @@ record ServingRule(
     }
 
     /** A partner's ranges follow its lenders' versions, so none of its own can wait, and only rows that arrive count. */
-    boolean isPartner(Publication next) {
+    private boolean isPartner(Publication next) {
         return next.parts().stream()
                 .anyMatch(part ->
                         part.people().link().isPresent() || settings.isLinked().test(part.dataset()));
     }
 
-    Ruling judge(Publication next, Otherwise otherwise) throws IOException {
-        boolean erases = otherwise == Otherwise.CLOSES;
+    /**
+     * A book that lacks cover makes the version wait. If the erasure reaches that book, it is closed instead.
+     *
+     * @param wasServed the site has served this version before, and has lost the record. It then waits for nothing
+     */
+    Ruling judge(Publication next, Erasure erasure, boolean wasServed) throws IOException {
         Map<DatasetName, Part> recorded = new HashMap<>();
         next.parts().forEach(part -> recorded.put(part.dataset(), hasMoved(part) ? part : part.with(RowHistory.FIRST)));
         Map<BookChange, Optional<String>> changes = new LinkedHashMap<>();
         for (List<Part> parts : booksOf(next)) {
             List<DatasetName> datasets = parts.stream().map(Part::dataset).toList();
+            Erasure own = erasure.in(parts);
             BookTable after = BookTable.of(datasets, next, directory).orElseThrow();
             BookTable before = BookTable.of(datasets, last(), directory).orElseThrow();
             Optional<String> narrow = tooFewForColumns(parts.getFirst(), next);
             boolean isSame = parts.stream()
                     .allMatch(part -> part.table().equals(servedAs(part).table()));
-            Optional<RowHistory> refresh = isSame || erases ? Optional.empty() : refreshOf(parts, before, after, next);
+            Optional<RowHistory> refresh =
+                    isSame || own.isAny() ? Optional.empty() : refreshOf(parts, before, after, next);
             if (refresh.isPresent()) {
                 parts.forEach(part -> recorded.put(part.dataset(), part.with(refresh.get())));
             } else if (!settings.needsApprovals().getAsBoolean()) {
                 for (Part part : parts) {
-                    recorded.put(part.dataset(), part.with(historyAtOnce(part, after.beginsWith(before), erases)));
+                    recorded.put(part.dataset(), part.with(historyAtOnce(part, after.beginsWith(before), own)));
                 }
-            } else if (!erases && (isSame ? narrow.isEmpty() : wereServedTogether(parts))) {
+            } else if (!own.isAny() && (isSame ? narrow.isEmpty() : wereServedTogether(parts))) {
                 parts.forEach(part -> recorded.put(part.dataset(), asBefore(part)));
             } else {
                 boolean keepsClasses = !isPartner(next) && !before.hasDuplicateKey() && !after.hasDuplicateKey();
@@ -78,13 +75,13 @@ record ServingRule(
                         after,
                         thresholdOf(parts.getFirst(), next),
                         leastPart(parts.getFirst(), next),
-                        erases,
+                        own,
                         keepsClasses);
                 Optional<String> lack = change.keepsItsRows() ? narrow : change.lack();
-                if (lack.isPresent() && otherwise == Otherwise.WAITS) {
+                if (lack.isPresent() && !own.isAny() && !wasServed) {
                     return new Ruling(next, lack.map(why -> "%s has %s".formatted(namesOf(datasets), why)));
                 }
-                changes.put(change, lack.filter(_ -> erases));
+                changes.put(change, lack.filter(_ -> own.isAny()));
             }
         }
         for (BookChange change : changes.keySet()) {
@@ -94,9 +91,22 @@ record ServingRule(
                 new Publication(
                         next.version(),
                         next.parts().stream()
-                                .map(part -> recorded.get(part.dataset()))
+                                .map(part -> withBeside(recorded.get(part.dataset()), next, erasure))
                                 .toList()),
                 Optional.empty());
+    }
+
+    private Part withBeside(Part part, Publication next, Erasure erasure) {
+        if (versions.publications().isEmpty() || !mayWait(next)) {
+            return part;
+        }
+        return erasure.reaches(part)
+                ? Answering.beside(part, Stream.of())
+                : versions.answering().recorded(part, known);
+    }
+
+    boolean mayWait(Publication next) {
+        return settings.needsApprovals().getAsBoolean() && !isPartner(next);
     }
 
     /** A range that has gone to another of its {@link RangeSlots} is what it was. */
@@ -117,7 +127,11 @@ record ServingRule(
         int people = Integer.highestOneBit(2 * part.people().rowsPerPerson() - 1);
         int threshold = settings.threshold().getAsInt() * people;
         return Refresh.historyOf(
-                before, historyOf(servedAs(part), Changes.WHOLE, last()), after, threshold, leastPart(part, next));
+                before.speltAs(after),
+                historyOf(servedAs(part), Changes.WHOLE, last()),
+                after,
+                threshold,
+                leastPart(part, next));
     }
 
     private static String namesOf(List<DatasetName> datasets) {
@@ -180,9 +194,9 @@ record ServingRule(
                 new Covers(servedAs(part).covers().classes(), old.covers().views()));
     }
 
-    private RowHistory historyAtOnce(Part part, boolean isAppend, boolean erases) throws IOException {
+    private RowHistory historyAtOnce(Part part, boolean isAppend, Erasure erasure) throws IOException {
         Optional<Part> same = knownAs(part);
-        if (same.isPresent() && !erases) {
+        if (same.isPresent() && !erasure.isAny()) {
             return RowHistory.parse(same.get().history());
         }
         long before = directory.table(servedAs(part).table()).rows();

@@ -40,9 +40,10 @@ record SideTables(TableDirectory directory, TableImporter importer) {
 
     /** For each of the new book's datasets. */
     List<Map<Copies, String>> copiesOf(
-            Turnover turnover, List<Row> left, BookTable before, BookGroups groups, boolean erases) throws IOException {
+            Turnover turnover, List<Row> left, BookTable before, BookGroups groups, Erasure erasure)
+            throws IOException {
         List<Map<Copies, String>> copies = noneFor(groups);
-        if (!erases && !left.isEmpty()) {
+        if (!erasure.isAny() && !left.isEmpty()) {
             copy(Copies.LEFT, before, sampled(left, false), groups, copies);
         }
         if (!turnover.matured().isEmpty()) {
@@ -64,9 +65,11 @@ record SideTables(TableDirectory directory, TableImporter importer) {
     }
 
     /** An earlier version's copies, with the new book's columns and codes. */
-    List<Map<Copies, String>> carried(List<Cover> covers, BookGroups groups, boolean erases) throws IOException {
+    List<Map<Copies, String>> carried(List<Cover> covers, BookTable before, BookGroups groups, Erasure erasure)
+            throws IOException {
         List<Map<Copies, String>> copies = noneFor(groups);
-        for (Copies kind : erases ? EnumSet.complementOf(EnumSet.of(Copies.LEFT)) : EnumSet.allOf(Copies.class)) {
+        for (Copies kind :
+                erasure.isAny() ? EnumSet.complementOf(EnumSet.of(Copies.LEFT)) : EnumSet.allOf(Copies.class)) {
             List<DatasetName> datasets = new ArrayList<>();
             List<SegmentedTable> tables = new ArrayList<>();
             for (int at = 0; at < covers.size(); at++) {
@@ -78,8 +81,9 @@ record SideTables(TableDirectory directory, TableImporter importer) {
                     tables.add(table.get());
                 }
             }
-            BookTable old = new BookTable(datasets, tables);
-            if (old.fields().equals(groups.book().fields())) {
+            BookTable old = before.withRows(datasets, tables);
+            if (old.fields().equals(groups.book().fields())
+                    && old.fields().stream().noneMatch(old::recodes)) {
                 IntStream.range(0, covers.size())
                         .forEach(at ->
                                 copies.get(at).put(kind, covers.get(at).copies().get(kind)));

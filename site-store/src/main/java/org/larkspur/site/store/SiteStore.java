@@ -58,7 +58,7 @@ public final class SiteStore implements AutoCloseable {
     /** Held by whoever changes the disks. Pinning never takes it. */
     private final ReentrantLock disks = new ReentrantLock();
 
-    private volatile Consumer<Runnable> erasure = Runnable::run;
+    private volatile Consumer<Runnable> onErase = Runnable::run;
 
     private final LedgerConfirmations ledger = new LedgerConfirmations();
     private boolean closed;
@@ -199,7 +199,7 @@ public final class SiteStore implements AutoCloseable {
         return linking;
     }
 
-    private void publishLinks(Linking.Tables tables, boolean erases) throws IOException {
+    private void publishLinks(Linking.Tables tables, Erasure erasure) throws IOException {
         publish(
                 _ -> {
                     if (versions.waiting().isPresent()) {
@@ -209,7 +209,7 @@ public final class SiteStore implements AutoCloseable {
                 },
                 _ -> {},
                 false,
-                erases);
+                erasure);
     }
 
     /** For what it announces. To read its blocks, pin it. */
@@ -220,6 +220,11 @@ public final class SiteStore implements AutoCloseable {
     /** On the state disk. */
     public Path folder() {
         return settings.folder();
+    }
+
+    /** For files that are made from that version's rows, and can be made again. An erasure deletes them. */
+    public Path derivedFrom(DataVersion version) {
+        return new DerivedFiles(settings).of(version);
     }
 
     public Pin pinCurrent() {
@@ -234,13 +239,14 @@ public final class SiteStore implements AutoCloseable {
      */
     public Pin pinAnswering(Function<Snapshot, Set<WantedView>> views, Set<DatasetName> datasets) {
         Pin current = pinCurrent();
-        List<Publication> held = versions.publications();
-        if (held.getLast().waitingViews().isEmpty()) {
+        Answering answering = versions.answering();
+        if (answering.held().getLast().waitingViews().isEmpty()) {
             return current;
         }
         try (current) {
             Snapshot now = current.snapshot();
-            Optional<Pin> older = Versions.answering(held, views.apply(now)).flatMap(own -> pin(own.version()));
+            Optional<Pin> older =
+                    answering.on(datasets).newestFor(views.apply(now)).flatMap(own -> pin(own.version()));
             if (older.isPresent() && older.get().snapshot().describesAs(now, datasets)) {
                 return older.get();
             }
@@ -334,16 +340,17 @@ public final class SiteStore implements AutoCloseable {
     /** The days that the owner has stated for that version's datasets and, if it is the current one, for their views. */
     public Map<DatasetName, Freshness> freshnessOf(DataVersion version) {
         Snapshot current = current();
-        List<Publication> held = versions.publications();
+        Answering answering = versions.answering();
         if (current.version().equals(version.whole())
-                && held.getLast().version().equals(version.whole())) {
+                && answering.held().getLast().version().equals(version.whole())) {
             return ViewState.datesOf(
-                    ViewState.allOf(held, Optional.empty(), settings.declared().get(), current.holdings()),
+                    ViewState.allOf(
+                            answering, Optional.empty(), settings.declared().get(), current.holdings()),
                     versions.inService().stream()
                             .filter(own -> !own.equals(current.version()))
                             .toList());
         }
-        return held.stream()
+        return versions.publications().stream()
                 .filter(own -> own.version().equals(version.whole()))
                 .findAny()
                 .map(Publication::dates)
@@ -352,7 +359,7 @@ public final class SiteStore implements AutoCloseable {
 
     /** @param guard is given what forgets the earlier versions. It runs that, and ends the jobs that were using them */
     public void onErase(Consumer<Runnable> guard) {
-        erasure = guard;
+        onErase = guard;
     }
 
     /** The listener runs on the publisher's thread, once the new version is current. */
@@ -384,7 +391,7 @@ public final class SiteStore implements AutoCloseable {
         try {
             Publication stored = versions.stored();
             List<Part> parts = new DateRule(request, stored).dated(stored.ownParts());
-            return publish(_ -> parts, _ -> {}, request.dryRun(), false).report(Map.of(), List.of(), request);
+            return publish(_ -> parts, _ -> {}, request.dryRun(), Erasure.NONE).report(Map.of(), List.of(), request);
         } finally {
             disks.unlock();
         }
@@ -423,7 +430,7 @@ public final class SiteStore implements AutoCloseable {
                             delivery,
                             found -> drops.check(found, folder),
                             request.dryRun(),
-                            request.mode() == Mode.ERASE)
+                            request.mode() == Mode.ERASE ? new Erasure(delivered, Optional.empty()) : Erasure.NONE)
                     .report(read, strays, request);
         } finally {
             disks.unlock();
@@ -433,7 +440,7 @@ public final class SiteStore implements AutoCloseable {
     public DataVersion publish(Map<DatasetName, RowSource> datasets) throws IOException {
         disks.lock();
         try {
-            publish(_ -> importer.fromMemory(datasets), _ -> {}, false, false);
+            publish(_ -> importer.fromMemory(datasets), _ -> {}, false, Erasure.NONE);
             return current().version();
         } finally {
             disks.unlock();
@@ -529,10 +536,10 @@ public final class SiteStore implements AutoCloseable {
     private void publishFirst(Delivery delivery, List<UnlistedTable> unlisted) throws IOException {
         UnlistedTables earlier = UnlistedTables.in(settings.folder(), directory, archive, unlisted);
         recorder.spareUntilServing(earlier.lists());
-        publish(_ -> earlier.requireMostRowsKept(delivery.to(this), directory), _ -> {}, false, false);
+        publish(_ -> earlier.requireMostRowsKept(delivery.to(this), directory), _ -> {}, false, Erasure.NONE);
     }
 
-    private Outcome publish(Delivery delivery, Publisher.LossCheck drops, boolean dryRun, boolean erases)
+    private Outcome publish(Delivery delivery, Publisher.LossCheck drops, boolean dryRun, Erasure erasure)
             throws IOException {
         disks.lock();
         try {
@@ -543,37 +550,38 @@ public final class SiteStore implements AutoCloseable {
             Publisher.Ready ready = new Publisher(settings, directory, archive, restorer, importer)
                     .prepare(
                             versions,
-                            linking.completed(delivery.to(this), erases),
+                            linking.completed(delivery.to(this), erasure),
                             missed.get().map(NumberedVersion::version),
                             drops,
-                            erases);
-            Outcome outcome = outcomeOf(ready, erases);
+                            erasure);
+            Outcome outcome = outcomeOf(ready);
             if (dryRun) {
                 return outcome;
             }
-            Publication next = ready.publication();
-            if (!served.isEmpty() && ready.lack().isEmpty()) {
+            if (!served.isEmpty() && (ready.lack().isEmpty() || ready.erasure().isAny())) {
                 catchUp();
                 // A site that is behind talks to no coordinator. It may only publish again what the ledger or its disks
                 // have seen.
                 Set<String> seen =
                         missed.get().map(lost -> lost.rows().keySet()).orElse(Set.of());
-                ledger.propose(next.ownParts().stream()
+                ledger.propose(ready.held().getLast().ownParts().stream()
                         .map(Part::dataset)
                         .filter(dataset -> served.getLast().part(dataset).isEmpty() && !seen.contains(dataset.name()))
                         .toList());
             }
-            if (ready.lack().isPresent()) {
-                recorder.hold(next, ready.lack().get());
-            } else if (erases) {
-                linking.noteErasure();
-                recorder.commitAlone(next);
-                erasure.accept(versions::forgetAllButCurrent);
+            if (ready.erasure().isAny()) {
+                linking.carryTagsOver(ready.held().getLast());
+                recorder.commitErasure(ready, onErase);
+            } else if (ready.lack().isPresent()) {
+                recorder.hold(ready.publication(), ready.lack().get());
             } else {
-                recorder.commit(next);
+                recorder.commit(ready.publication());
             }
             catchUp();
             listeners.forEach(Runnable::run);
+            if (ready.erasure().isAny()) {
+                recorder.finishErasure();
+            }
             return outcome;
         } finally {
             try {
@@ -588,17 +596,15 @@ public final class SiteStore implements AutoCloseable {
         }
     }
 
-    private Outcome outcomeOf(Publisher.Ready ready, boolean erases) {
-        List<Publication> held = new ArrayList<>(erases ? List.of() : versions.publications());
-        if (ready.lack().isEmpty()) {
-            held.add(ready.publication());
-        }
+    private Outcome outcomeOf(Publisher.Ready ready) {
+        List<Publication> held = new ArrayList<>(ready.held());
+        held.subList(0, held.size() - 1).removeIf(old -> isRetired(old.version()));
         return new Outcome(
                 ready,
                 held.getLast().version(),
                 settings.needsApprovals().getAsBoolean()
                         ? ViewState.allOf(
-                                held,
+                                new Answering(held),
                                 ready.lack(),
                                 settings.declared().get(),
                                 held.getLast().ownParts().stream()

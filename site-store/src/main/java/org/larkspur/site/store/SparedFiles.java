@@ -41,6 +41,11 @@ record SparedFiles(Path folder) {
         return note().toFile().delete();
     }
 
+    /** The same, if they must go. */
+    void forget() throws IOException {
+        Files.deleteIfExists(note());
+    }
+
     private Path note() {
         return folder.resolve("spared");
     }

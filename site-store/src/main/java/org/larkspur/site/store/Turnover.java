@@ -247,8 +247,11 @@ final class Turnover {
         return changed;
     }
 
+    /** A value that the flag no longer has is no state of it, so such a row has only been corrected. */
     private boolean hasChanged(BookGroups.Flag flag, BookTable.Rows old, BookTable.Rows fresh) {
-        return flag.stateIn(old) != flag.stateIn(fresh) && Arrays.binarySearch(common, flag.field()) >= 0;
+        return old.fits(flag.field())
+                && flag.stateIn(old) != flag.stateIn(fresh)
+                && Arrays.binarySearch(common, flag.field()) >= 0;
     }
 
     /** @param old the same row in the earlier version, if it has matured */

@@ -59,7 +59,7 @@ record UnitsRule(StoreSettings settings, TableDirectory directory) {
         Publication stated = Publication.of(labelled, settings.siteSecret());
         Publication unstated =
                 Publication.of(parts.stream().map(this::withoutCurrency).toList(), settings.siteSecret());
-        return missed.equals(Optional.of(unstated.version())) ? unstated : stated;
+        return missed.map(lost -> lost.afterErasures(0)).equals(Optional.of(unstated.version())) ? unstated : stated;
     }
 
     private Part withoutCurrency(Part part) {

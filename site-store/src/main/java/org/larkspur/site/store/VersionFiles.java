@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 public final class VersionFiles {
     private static final Logger LOG = LoggerFactory.getLogger(VersionFiles.class);
 
-    /** Of the whole store. Format 7 may have borrowers and links, which an earlier release would show to jobs. It reads 6 as it is. */
-    public static final int FORMAT = 7;
+    /** Of the whole store. In format 8 a version's name counts erasures, which an earlier release would undo. It reads 6 and 7 as they are. */
+    public static final int FORMAT = 8;
 
     public static final String LIST = "publications.json";
     public static final String HISTORY = "history.json";

@@ -4,8 +4,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.site.store.Publication.Part;
 import org.larkspur.site.store.VersionRecord.Waiting;
@@ -80,12 +84,17 @@ final class VersionRecorder {
             throw new IOException("a table in %s is damaged".formatted(settings.folder()));
         }
         versions.retire(files.record().retired());
-        serve(Publication.of(last.parts(), settings.siteSecret()), waiting, settings.grace(), files::update);
+        serve(named(last), waiting, settings.grace(), files::update);
+    }
+
+    private Publication named(Publication recorded) throws IOException {
+        return Publication.of(recorded.parts(), settings.siteSecret())
+                .afterErasures(recorded.version().erasures());
     }
 
     private void recoverOld(Publication old) {
         try {
-            if (Publication.of(old.parts(), settings.siteSecret()).equals(old)) {
+            if (named(old).equals(old)) {
                 restorer.restore(old, Optional.empty());
                 versions.makeCurrent(old, snapshots.of(old, versions), settings.grace());
             } else {
@@ -107,12 +116,30 @@ final class VersionRecorder {
         LOG.info("Version {} is stored, and waits: {}", next.version(), lack);
     }
 
-    /** One write makes it current and leaves no list that names an earlier table, so a start after a crash deletes them too. */
-    void commitAlone(Publication next) throws IOException {
-        serve(next, List.of(), Duration.ZERO, record -> {
-            directory.spared().release();
-            files.publish(record.listing(List.of(next), List.of()).withTables(next.parts()));
+    /**
+     * One write makes it current and leaves no list that names an erased table, so a start after a crash deletes them too.
+     *
+     * @param guard is given what forgets the earlier versions
+     */
+    void commitErasure(Publisher.Ready ready, Consumer<Runnable> guard) throws IOException {
+        Publication next = ready.held().getLast();
+        SequencedMap<Publication, Snapshot> earlier = new LinkedHashMap<>();
+        for (Publication version : ready.held().subList(0, ready.held().size() - 1)) {
+            earlier.put(version, snapshots.of(version, versions));
+        }
+        for (Part part : archive.history()) {
+            new RememberedTables(settings, archive).mendList(part.table());
+        }
+        // While a remembered table has no list, all fingerprints would stay, the erased ones too.
+        Predicate<Part> isRemembered = part -> next.parts().contains(part)
+                || (!ready.erasure().reaches(part)
+                        && archive.listOf(part.table()).isPresent());
+        serve(next, ready.waiting(), Duration.ZERO, record -> {
+            directory.spared().forget();
+            files.publish(record.listing(ready.held(), List.of())
+                    .withTables(record.tables().stream().filter(isRemembered).toList()));
         });
+        guard.accept(() -> versions.replaceEarlier(earlier));
     }
 
     private interface Write {
@@ -155,21 +182,39 @@ final class VersionRecorder {
         return versions.numbered().publication().number() != before;
     }
 
-    /**
-     * Deletes what no version needs, if something has changed or the last try failed. The list is rewritten first, so that it never
-     * names a table that is gone.
-     */
+    /** Deletes what no version needs, if something has changed or the last try failed. */
     void tidy(boolean changed) {
         untidy |= changed;
-        if (!untidy) {
+        try {
+            deleteUnneeded();
+        } catch (IOException e) {
+            LOG.warn("Could not yet delete what no version needs: {}", e.toString());
+        }
+    }
+
+    /** The same, for an owner who must not be told that rows are gone while they are not. */
+    void finishErasure() throws IOException {
+        untidy = true;
+        try {
+            deleteUnneeded();
+        } catch (IOException e) {
+            throw new IOException(
+                    "no job can read the erased rows any more, but some are still on disk (%s). The site keeps trying to delete them. Mend that, and erase again to confirm it"
+                            .formatted(e),
+                    e);
+        }
+    }
+
+    /** The list is rewritten first, so that it never names a table that is gone. */
+    private void deleteUnneeded() throws IOException {
+        List<Publication> served = versions.publications();
+        if (missed.get().isPresent()) {
+            if (untidy) {
+                TableDirectory.deleteDrafts(settings.folder());
+            }
             return;
         }
-        try {
-            if (missed.get().isPresent()) {
-                TableDirectory.deleteDrafts(settings.folder());
-                return;
-            }
-            List<Publication> served = versions.publications();
+        if (untidy) {
             List<Part> parts = versions.parts(directory);
             List<SegmentList> lists = parts.stream()
                     .map(part -> directory.listOf(part.table()).orElseThrow())
@@ -184,8 +229,9 @@ final class VersionRecorder {
                 new RememberedTables(settings, archive).keepUpWith(lists);
             }
             untidy = false;
-        } catch (IOException e) {
-            LOG.warn("Could not yet delete what no version needs: {}", e.toString());
+        }
+        if (!served.isEmpty()) {
+            new DerivedFiles(settings).keepOnly(served.getLast().version());
         }
     }
 }

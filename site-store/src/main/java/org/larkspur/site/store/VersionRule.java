@@ -38,9 +38,11 @@ final class VersionRule {
         this.threshold = settings.threshold().getAsInt();
     }
 
-    Optional<String> objectionTo(Publication last, Publication next) throws IOException {
+    /** An erasure is never held back. */
+    Optional<String> objectionTo(Publication last, Publication next, Erasure erasure) throws IOException {
         Set<Publication.Part> earlier = new LinkedHashSet<>(last.parts());
         earlier.addAll(archive.history());
+        earlier.removeIf(erasure::reaches);
         for (Publication.Part before : earlier) {
             Optional<TableId> served = last.part(before.dataset()).map(Publication.Part::table);
             TableId after =

@@ -1,7 +1,7 @@
 package org.larkspur.site.store;
 
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -69,6 +69,11 @@ final class Versions {
         return served.lastEntry().getValue().snapshot;
     }
 
+    /** Also before the first is served. */
+    synchronized DataVersion currentName() {
+        return served.isEmpty() ? number.version() : served.lastEntry().getKey();
+    }
+
     synchronized List<Publication> publications() {
         return served.values().stream().map(version -> version.publication).toList();
     }
@@ -90,53 +95,27 @@ final class Versions {
                 .toList();
     }
 
-    /** The newest that serves every segment of a view. */
-    static Optional<Publication> answering(List<Publication> held, String view) {
-        return answering(held, Set.of(WantedView.allOf(view)));
+    /** Those on which a new job may begin. */
+    synchronized Answering answering() {
+        return new Answering(served.values().stream()
+                .filter(version -> !version.retired)
+                .map(version -> version.publication)
+                .toList());
     }
 
-    static Optional<Publication> answering(List<Publication> held, Set<WantedView> demands) {
-        return held.reversed().stream()
-                .filter(version -> demands.stream().allMatch(demand -> demand.isMetBy(version)))
-                .findFirst();
-    }
-
-    /**
-     * The current one, and each older one that answers some cohorts which no newer one answers together. While an erasure has a view
-     * closed, the oldest stays too, since the view's changed rows are counted from it.
-     */
-    synchronized List<DataVersion> inService() {
-        List<Publication> live = live();
-        boolean isClosed = live.stream()
-                .flatMap(version -> version.waitingViews().stream())
-                .anyMatch(view -> answering(live, view).isEmpty());
-        return Stream.concat(
-                        neededAmong(live).stream(),
-                        live.stream().limit(isClosed ? 1 : 0).map(Publication::version))
-                .distinct()
+    /** The current one first. */
+    List<DataVersion> inService() {
+        return answering().inService().reversed().stream()
+                .map(Publication::version)
                 .toList();
     }
 
-    private List<Publication> live() {
-        return publications().stream()
-                .filter(version -> !served.get(version.version()).retired)
-                .toList();
-    }
-
-    private static List<DataVersion> neededAmong(List<Publication> live) {
-        List<Publication> needed = new ArrayList<>();
-        for (Publication version : live.reversed()) {
-            if (needed.stream().noneMatch(newer -> newer.answersAllOf(version))) {
-                needed.add(version);
-            }
-        }
-        return needed.stream().map(Publication::version).toList();
-    }
-
-    /** Whatever pins them. */
-    synchronized void forgetAllButCurrent() {
-        DataVersion current = served.lastEntry().getKey();
-        served.keySet().removeIf(version -> !version.equals(current));
+    /** Forgets all but the current one, whatever pins them, and serves these before it. */
+    synchronized void replaceEarlier(SequencedMap<Publication, Snapshot> earlier) {
+        Served current = served.lastEntry().getValue();
+        served.clear();
+        earlier.forEach((version, rows) -> served.put(version.version(), new Served(version, rows, Duration.ZERO)));
+        served.put(current.publication.version(), current);
     }
 
     synchronized Pin pinCurrent() {
@@ -157,7 +136,7 @@ final class Versions {
         served.values().forEach(version -> version.keptUntilNanos = now);
     }
 
-    /** So many of the latest old versions stay although nothing pins them, so that their jobs can be repeated. */
+    /** All that answered beside so many of the latest old versions stay although nothing pins them, so that their jobs can be repeated. */
     synchronized void keep(int count) {
         kept = count;
     }
@@ -178,9 +157,12 @@ final class Versions {
      */
     synchronized boolean retireOld() {
         List<DataVersion> before = retired();
-        List<DataVersion> needed = inService();
-        retire(served.sequencedKeySet().reversed().stream()
-                .skip(1L + kept)
+        List<Publication> live = answering().held();
+        Set<DataVersion> needed = new HashSet<>();
+        for (int end = live.size(); end > 0 && live.size() - end <= kept; end--) {
+            new Answering(live.subList(0, end)).inService().forEach(version -> needed.add(version.version()));
+        }
+        retire(served.keySet().stream()
                 .filter(version -> !needed.contains(version))
                 .toList());
         boolean dropped = served.values().removeIf(version -> version.retired && version.isUnused());

@@ -26,6 +26,8 @@ public final class StoreMigration {
 
     /** Formats 1 to 3 do not state themselves. */
     private static final int UNSTATED = 3;
+    /** The lists of the two formats before it are read as they are. */
+    private static final int COUNTS_ERASURES = 8;
 
     private static final List<Step> STEPS = List.of(
             new Step(5, (settings, sourceDir) -> new TablesIntoSegments(settings, sourceDir).run()),
@@ -74,10 +76,14 @@ public final class StoreMigration {
 
     /** Does nothing to a store that is new, or up to date. */
     public static void run(StoreSettings settings, Path sourceDir) throws IOException {
+        Path list = settings.archiveFolder().resolve(VersionFiles.LIST);
+        CountErasures.deleteDerivedFiles(settings);
+        if (Files.isReadable(list) && Files.isRegularFile(list) && formatOf(list) < COUNTS_ERASURES) {
+            CountErasures.run(settings);
+        }
         if (!isDue(settings)) {
             return;
         }
-        Path list = settings.archiveFolder().resolve(VersionFiles.LIST);
         Path history = list.resolveSibling(VersionFiles.HISTORY);
         int listed = formatOf(list);
         VersionFiles.requireKnownFormat(list, listed);

@@ -161,7 +161,7 @@ class StoreMigrationTest {
         stopAt(draft);
 
         assertServesBothVersions();
-        assertThat(StoreMigration.formatOf(root.resolve("marks/history.json"))).isEqualTo(7);
+        assertThat(StoreMigration.formatOf(root.resolve("marks/history.json"))).isEqualTo(8);
     }
 
     /** The store that this leaves has some tables of each format, as a kill between two of them would. */

@@ -105,7 +105,7 @@ final class GuardedSite implements AutoCloseable {
     }
 
     Path certified() {
-        return store.folder().resolve("certified");
+        return store.derivedFrom(store.current().version()).resolve("certified");
     }
 
     RowExpr column(String name) {

@@ -65,7 +65,7 @@ final class WatchedSite implements AutoCloseable {
         rule = new PartRule(
                 idle,
                 new PolicyChecks(memory),
-                new CertificateFiles(root.resolve("certified"), () -> List.of(snapshot.version())),
+                new CertificateFiles(() -> root.resolve("certified"), () -> List.of(snapshot.version())),
                 (_, _) -> Map.of());
     }
 

@@ -50,8 +50,7 @@ public final class Borrowers {
                                 new DatasetName("loans"),
                                 version,
                                 new KeyDigest(0, all.length),
-                                matchedWith,
-                                ""),
+                                matchedWith),
                         RowSource.of(BorrowerHash.CELLS, sink -> {
                             double[] cells = new double[BorrowerHash.CELLS];
                             for (int position = 0; position < all.length; position++) {
@@ -59,9 +58,7 @@ public final class Borrowers {
                                 sink.accept(position, cells, 0);
                             }
                         }),
-                        new LenderVersions(
-                                Stream.concat(Stream.of(earlier), Stream.of(version))
-                                        .toList(),
-                                ""));
+                        new LenderVersions(Stream.concat(Stream.of(earlier), Stream.of(version))
+                                .toList()));
     }
 }

@@ -102,7 +102,8 @@ class LinkingTest {
             Published erasure = store.publishAndReport(export("fewer", kept), DroppedRows.ALLOW);
             assertThat(cellsOf(store.current())).containsExactly(leftJoin(kept, NORTH, SOUTH, WEST));
             assertThat(erasure.summary()).contains("1,600 dropped").doesNotContain("@");
-            assertThat(new Disks(root).files(store.folder().resolve("links"))).hasSize(1);
+            assertThat(new Disks(root).files(store.derivedFrom(store.current().version())))
+                    .hasSize(1);
         }
     }
 
@@ -278,8 +279,7 @@ class LinkingTest {
                 .map(DataVersion::new)
                 .toList();
         try (SiteStore store = linked()) {
-            assertThat(store.linking()
-                            .lacking(BUREAU, new SiteId("south"), Disks.LOANS, new LenderVersions(served, "")))
+            assertThat(store.linking().lacking(BUREAU, new SiteId("south"), Disks.LOANS, new LenderVersions(served)))
                     .isEqualTo(served.subList(2, 4));
         }
     }
@@ -289,7 +289,7 @@ class LinkingTest {
         try (SiteStore store = linked()) {
             store.keepOldVersions(2);
             store.linking()
-                    .follow(new SiteId("south"), new LenderVersions(List.of(new DataVersion("later")), "erasure"));
+                    .follow(new SiteId("south"), LenderVersions.only(new DataVersion("0".repeat(24)).afterErasures(1)));
 
             assertThat(store.versions()).hasSize(1);
             assertThat(cellsOf(store.current())).containsExactly(leftJoin(KNOWN, NORTH, WEST));

@@ -345,7 +345,7 @@ class RollingBookTest {
                         keys.add(rows.getLong());
                     }
                 } else {
-                    assertThat(file.toString()).matches(".*\\.(json|segments|schema)|.*/last-erasure");
+                    assertThat(file.toString()).matches(".*\\.(json|segments|schema)");
                 }
             }
         }
