@@ -116,8 +116,10 @@ public final class Driver implements Engine {
                             recovery.replies(
                                     share.whileAsking(new StackedProducts(new SiteReplies(federation, combine))))),
                     MOST_BYTES_LOGGED);
-            return ScopedValue.where(MemoryAccount.OF_JOB, share)
+            JobResult result = ScopedValue.where(MemoryAccount.OF_JOB, share)
                     .call(() -> run(attempt, planner, forcing, options, log, watcher));
+            federation.requireNoErasure();
+            return result;
         } catch (LarkspurException failure) {
             if (failure.getMessage().startsWith(Catalog.NO_SUCH_DATASET) && submission.repeats() == null) {
                 Set<DatasetName> published = sites.catalog().names();

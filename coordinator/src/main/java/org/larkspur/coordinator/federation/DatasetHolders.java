@@ -152,7 +152,8 @@ final class DatasetHolders {
                         .anyMatch(list -> list.remembered().contains(site));
     }
 
-    private void requireKnown(SiteId holder) {
+    /** @throws org.larkspur.algebra.LarkspurException if the ledger knows nothing of it */
+    void requireKnown(SiteId holder) {
         if (roster.find(holder).isEmpty() && !removed.contains(holder)) {
             strangers.add(holder);
             throw RoundTripFailures.unlistedHolder(holder);

@@ -48,6 +48,9 @@ public interface Federation extends AutoCloseable {
     /** @throws LarkspurException if a site that the attempt is known to need counts as unreachable. No site is asked */
     default void requireSites() {}
 
+    /** @throws PinnedVersionLost if rows that the answers rest on have been erased. No site is asked */
+    default void requireNoErasure() {}
+
     /** Frees the attempt's pins and intermediates, without waiting for any site. */
     @Override
     void close();

@@ -145,6 +145,11 @@ final class JoinedSites implements Federation {
     }
 
     @Override
+    public void requireNoErasure() {
+        pinned.requireNoErasure();
+    }
+
+    @Override
     public void close() {
         sums.close();
         pinned.close();

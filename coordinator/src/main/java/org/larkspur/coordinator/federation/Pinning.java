@@ -29,6 +29,7 @@ final class Pinning {
     private final RoundTrips trips;
     private final Submission submission;
     private final Set<DatasetName> datasets;
+    private final LinkWait links;
     private Wire.Open request;
     private final Map<SiteId, Set<Lineage>> valuesHeld = new TreeMap<>();
     private final Set<SiteId> leftOut = new TreeSet<>();
@@ -40,6 +41,7 @@ final class Pinning {
         this.trips = trips;
         this.submission = submission;
         this.datasets = datasets;
+        this.links = new LinkWait(hub, trips, submission, datasets);
         Wire.Open.Builder open =
                 Wire.Open.newBuilder().setAnalyst(submission.analyst().name()).setScript(submission.script());
         datasets.stream().sorted().forEach(dataset -> open.addDatasets(dataset.name()));
@@ -69,6 +71,7 @@ final class Pinning {
             return pinAgain(versions);
         }
         hub.awaitAnnouncements(submission.choice());
+        links.awaitLinks();
         Set<SiteId> asked = holders();
         CompletableFuture<Void> othersHeard = CompletableFuture.allOf(hub.members().stream()
                 .filter(member -> submission.includes(member.site()) && !asked.contains(member.site()))
@@ -85,6 +88,7 @@ final class Pinning {
             pinned = pin(asked, Map.of());
         }
         pinned.values().removeIf(announcement -> !announcement.namesAnyOf(datasets));
+        links.requireEveryLender(pinned);
         return pinned;
     }
 
@@ -152,9 +156,7 @@ final class Pinning {
             // A site that has just announced itself must be on the lists that go with the request.
             hub.holders().include(sites);
             Wire.Open open = requestTo(sites);
-            SortedMap<SiteId, SiteReply.Outcome> outcomes = trips.make(
-                            sites, (site, stamp, _, _) -> message(open, site, stamp, resumed.get(site)))
-                    .outcomes();
+            SortedMap<SiteId, SiteReply.Outcome> outcomes = ask(sites, open, resumed);
             outcomes.forEach((site, outcome) -> {
                 switch (outcome) {
                     case SiteReply.Opened(
@@ -166,6 +168,7 @@ final class Pinning {
                         valuesHeld.put(site, held);
                         pinned.put(site, announcement);
                         trips.pinned(site, announcement.version());
+                        trips.basis().addRanges(announcement, datasets);
                         stepsSeen = Math.max(stepsSeen, nextStep);
                     }
                     case SiteReply.Refused(Refusal refusal)
@@ -183,24 +186,26 @@ final class Pinning {
             });
             // The job is about to act on what these sites have announced, and may show it in an error.
             hub.awaitCatalogOf(sites, trips);
-            pinned.values().forEach(partner -> requireSharing(partner, sites));
+            trips.requireBasis();
         }
         return pinned;
     }
 
-    /** A lender that is not in the job cannot refuse it, and may have withdrawn its range since the job was accepted. */
-    private void requireSharing(Announcement partner, Set<SiteId> asked) {
-        for (Holding holding : partner.holdings()) {
-            for (RowAlignment.Linked range : holding.links()) {
-                if (datasets.contains(holding.dataset())
-                        && !asked.contains(range.caller())
-                        && hub.members().stream()
-                                .filter(member -> member.site().equals(range.caller()))
-                                .flatMap(member -> member.inCatalog().stream())
-                                .anyMatch(lender -> !lender.links().sharesWith(holding.site()))) {
-                    throw Refusal.BORROWERS_NOT_SHARED.by(range.caller());
-                }
+    /** A site that has opened the attempt gives the same answer again. */
+    private SortedMap<SiteId, SiteReply.Outcome> ask(Set<SiteId> sites, Wire.Open open, Map<SiteId, DataVersion> resumed)
+            throws InterruptedException {
+        while (true) {
+            SortedMap<SiteId, SiteReply.Outcome> outcomes = trips.make(
+                            sites, (site, stamp, _, _) -> message(open, site, stamp, resumed.get(site)))
+                    .outcomes();
+            List<SiteId> refusing = sites.stream()
+                    .filter(site -> outcomes.get(site) instanceof SiteReply.Refused)
+                    .toList();
+            if (refusing.isEmpty()
+                    || !refusing.stream().map(outcomes::get).allMatch(new SiteReply.Refused(Refusal.LINK_PENDING)::equals)) {
+                return outcomes;
             }
+            links.pauseFor(refusing.getFirst());
         }
     }
 

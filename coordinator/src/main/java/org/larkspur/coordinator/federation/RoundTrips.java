@@ -56,7 +56,7 @@ final class RoundTrips {
     private final long term;
     private final int resumption;
     private final Set<SiteId> asked = ConcurrentHashMap.newKeySet();
-    private final Map<SiteId, DataVersion> versions = new ConcurrentHashMap<>();
+    private final RowBasis basis = new RowBasis();
     /** The sites whose links have broken under the round trip that is open. */
     private final Map<SiteId, FutileTries> breaks = new ConcurrentHashMap<>();
 
@@ -141,11 +141,23 @@ final class RoundTrips {
 
     /** From now on every beat claims the version, so that the site pins it again after a restart. */
     void pinned(SiteId site, DataVersion version) {
-        versions.put(site, version);
+        basis.add(site, version);
     }
 
     Optional<DataVersion> versionAt(SiteId site) {
-        return Optional.ofNullable(versions.get(site));
+        return basis.versionAt(site);
+    }
+
+    RowBasis basis() {
+        return basis;
+    }
+
+    void requireBasis() {
+        basis.require(hub.members());
+    }
+
+    Duration patience() {
+        return patience;
     }
 
     long sessionsOf(SiteId site) {
@@ -213,6 +225,7 @@ final class RoundTrips {
             switch (collector.await()) {
                 case ReplyCollector.Complete complete -> {
                     if (stands(complete, inFull)) {
+                        requireBasis();
                         return complete;
                     }
                 }

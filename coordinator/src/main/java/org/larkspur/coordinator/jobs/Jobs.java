@@ -1,5 +1,7 @@
 package org.larkspur.coordinator.jobs;
 
+import org.larkspur.planner.cost.Estimate;
+import org.larkspur.algebra.fragment.Refusal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -152,7 +154,18 @@ public final class Jobs implements Leadership, AutoCloseable {
         if (first.isPresent()) {
             return new Planned(first.get(), false);
         }
-        Explanation plan = explain(request);
+        Explanation plan;
+        try {
+            plan = explain(request);
+        } catch (LarkspurException refusal) {
+            if (refusal.refusal().filter(why -> why.rule().equals(Refusal.LINK_PENDING.name())).isEmpty()) {
+                throw refusal;
+            }
+            String note = "The job was accepted while a link was being made, and is planned once it has been.";
+            return new Planned(
+                    JobDocuments.encodePlan(new Explanation(Estimate.ZERO, List.of(), List.of(), List.of(), note, false)),
+                    false);
+        }
         return new Planned(
                 JobDocuments.encodePlan(plan),
                 plan.estimate().roundTrips() <= TRIPS_OF_A_SHORT_JOB

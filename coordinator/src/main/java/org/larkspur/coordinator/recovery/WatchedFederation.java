@@ -62,6 +62,11 @@ record WatchedFederation(Federation sites, RecoveryLog log, AttemptTimer timer, 
     }
 
     @Override
+    public void requireNoErasure() {
+        sites.requireNoErasure();
+    }
+
+    @Override
     public void close() {
         sites.close();
     }

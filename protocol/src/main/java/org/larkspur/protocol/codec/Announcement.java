@@ -1,5 +1,6 @@
 package org.larkspur.protocol.codec;
 
+import org.larkspur.algebra.catalog.LinkState;
 import static org.larkspur.protocol.codec.Messages.require;
 
 import com.google.protobuf.ByteString;
@@ -237,6 +238,11 @@ public record Announcement(
                                         announcement.holdings.stream().map(Holding::site))
                                 .collect(Collectors.toSet()))
                 .withCohortTerms(terms);
+    }
+
+    /** How far these sites are linked with each other. */
+    public static List<LinkState> linksAmong(Collection<Announcement> announcements) {
+        return Links.statesAmong(announcements);
     }
 
     /** The opt-ins among some sites' announcements. */
