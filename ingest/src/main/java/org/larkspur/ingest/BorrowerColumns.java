@@ -2,8 +2,6 @@ package org.larkspur.ingest;
 
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
@@ -25,11 +23,6 @@ public final class BorrowerColumns {
             .mapToObj(at -> Column.number("(borrower " + at + ")"))
             .toList();
 
-    /** As pandas writes a whole number that has become a float. A longer one may have lost digits. */
-    private static final Pattern WHOLE_FLOAT = Pattern.compile("(-?\\d{1,15})\\.0+");
-
-    private static final Pattern ROUNDED = Pattern.compile("-?(\\d([.,]\\d+)?[eE]\\+\\d+|\\d{16,}\\.0+)");
-
     private BorrowerColumns() {}
 
     public static boolean areIn(Schema schema) {
@@ -50,31 +43,17 @@ public final class BorrowerColumns {
     }
 
     /** The fields that fill them from one column of a file. */
-    static List<FormatReader.Field> fields(String column, FormatReader reader) {
-        MissingMarks marks = new MissingMarks(reader.format());
+    static List<FormatReader.Field> fields(String column, BorrowerNames names) {
         return IntStream.range(0, COUNT)
-                .mapToObj(at ->
-                        new FormatReader.Field(column, Column.Kind.TEXT, Set.of(), Set.of(SchemaFile.ANY), text -> {
-                            String identifier = identifierIn(text, marks);
-                            return at < BorrowerHash.CELLS
-                                    ? BorrowerHash.of(identifier).cell(at)
-                                    : lastDigits(identifier);
-                        }))
+                .mapToObj(at -> new FormatReader.Field(
+                        column,
+                        Column.Kind.TEXT,
+                        Set.of(),
+                        Set.of(SchemaFile.ANY),
+                        names.decoder(identifier -> at < BorrowerHash.CELLS
+                                ? BorrowerHash.of(identifier).cell(at)
+                                : lastDigits(identifier))))
                 .toList();
-    }
-
-    static String identifierIn(String text, MissingMarks marks) throws BadCell {
-        String identifier = Spelling.of(text);
-        if (marks.include(text) || Decoders.isMissing(identifier, Column.Kind.TEXT)) {
-            throw new BadCell(
-                    "is empty", "Every row needs its borrower. Give one who is unknown an identifier of its own");
-        } else if (identifier.indexOf('.') < 0 && identifier.indexOf('+') < 0) {
-            return identifier;
-        } else if (ROUNDED.matcher(identifier).matches()) {
-            throw new BadCell("is a number that may have lost digits", "Write the borrowers as text");
-        }
-        Matcher whole = WHOLE_FLOAT.matcher(identifier);
-        return whole.matches() ? whole.group(1) : identifier;
     }
 
     private static int lastDigits(String identifier) {

@@ -275,22 +275,25 @@ final class CsvReader extends FormatReader {
         }
     }
 
-    private static long key(String text, long line) throws ImportException {
+    private long key(String text, long line) throws ImportException {
         try {
             return Long.parseLong(text);
         } catch (NumberFormatException _) {
-            return WrittenNumber.of(Spelling.of(text))
-                    .flatMap(CsvReader::wholeKey)
-                    .orElseThrow(() -> new ImportException("column 'key' is not a 64-bit integer in line " + line));
+            try {
+                return wholeKey(text).orElseThrow(() -> new BadCell("is not a 64-bit integer", ""));
+            } catch (BadCell e) {
+                throw e.at(RowSource.KEY, "line " + line);
+            }
         }
     }
 
     /** R writes 1e+05, and pandas 99900.0. A spreadsheet's 1.23457E+11 has lost its last digits. */
-    private static Optional<Long> wholeKey(WrittenNumber number) {
-        char mark = number.fits('.') ? '.' : ',';
-        if (!number.unit().isEmpty() || !number.fits(mark)) {
+    private Optional<Long> wholeKey(String text) throws BadCell {
+        WrittenNumber number = WrittenNumber.of(Spelling.of(text)).orElse(null);
+        if (number == null || !number.unit().isEmpty() || !(number.fits('.') || number.fits(','))) {
             return Optional.empty();
         }
+        char mark = number.markGiven(decimalOfIdentifiers());
         BigDecimal key = number.exact(mark);
         boolean exact = key.stripTrailingZeros().scale() <= 0
                 && key.abs().compareTo(EXACT_FLOATS) < 0

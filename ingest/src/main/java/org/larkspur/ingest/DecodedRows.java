@@ -101,15 +101,17 @@ final class DecodedRows implements RowSource {
         }
 
         long[] rows = {0};
+        BorrowerNames names = new BorrowerNames(reader);
         reader.read(
                 Stream.concat(
                                 schema.columns().stream().map(column -> fieldOf(column, formats.get(column.name()))),
-                                borrower.isEmpty() ? Stream.empty() : BorrowerColumns.fields(borrower, reader).stream())
+                                borrower.isEmpty() ? Stream.empty() : BorrowerColumns.fields(borrower, names).stream())
                         .toList(),
                 (key, cells, from) -> {
                     rows[0]++;
                     sink.accept(key, cells, from);
                 });
+        names.requireAllDigits(borrower);
         if (!hasKinds) {
             survey().requireNoMonths();
         }

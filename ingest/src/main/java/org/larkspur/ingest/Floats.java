@@ -19,6 +19,15 @@ final class Floats {
         SINGLE,
         DOUBLE;
 
+        /** Below it, each whole number is held and printed exactly. */
+        double wholeLimit() {
+            return switch (this) {
+                case HALF -> 0x1p11;
+                case SINGLE -> 0x1p24;
+                case DOUBLE -> 1e15;
+            };
+        }
+
         double round(double value) {
             return switch (this) {
                 case HALF -> Float.float16ToFloat(Float.floatToFloat16((float) value));

@@ -25,6 +25,10 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader, PartsReader
             });
         }
 
+        Field ofPrintedNumbers(Floats.Width width) {
+            return new Field(name, kind, listed, levels, decoder.ofPrintedNumbers(width));
+        }
+
         boolean observes() {
             return kind == Column.Kind.TEXT && levels.isEmpty();
         }
@@ -41,6 +45,11 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader, PartsReader
         /** What a number or a date stands for that the file stores as one. */
         default double stored(double value, Floats.Width width) throws BadCell {
             return value;
+        }
+
+        /** For cells that the file stores as numbers of at most this width, and that the reader prints with a decimal point. */
+        default Decoder ofPrintedNumbers(Floats.Width width) {
+            return this;
         }
     }
 
@@ -81,6 +90,13 @@ abstract sealed class FormatReader permits CsvReader, ParquetReader, PartsReader
     /** Only then is 1.234 taken to have a decimal point. */
     boolean isSeparatedByCommas() {
         return false;
+    }
+
+    /** The decimal mark of a key or a borrower such as 1.000, or null if the file leaves it open. */
+    Character decimalOfIdentifiers() {
+        return format().decimal() == null && (isSeparatedByCommas() || hasNulls())
+                ? Character.valueOf('.')
+                : format().decimal();
     }
 
     /** Whether lines above the header were taken for a title. */

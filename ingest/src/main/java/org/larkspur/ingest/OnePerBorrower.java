@@ -70,7 +70,8 @@ final class OnePerBorrower implements RowSource {
     }
 
     private void requireDistinct(Path scratch) throws IOException {
-        List<FormatReader.Field> fields = BorrowerColumns.fields(column, reader).subList(0, BorrowerHash.CELLS);
+        List<FormatReader.Field> fields =
+                BorrowerColumns.fields(column, new BorrowerNames(reader)).subList(0, BorrowerHash.CELLS);
         RowSource borrowers = RowSource.of(
                 BorrowerHash.CELLS,
                 sink -> reader.read(
@@ -92,14 +93,15 @@ final class OnePerBorrower implements RowSource {
 
     /** Only a reader knows the line of a cell, so the file is read once more. */
     private ImportException repeatOf(BorrowerHash repeated) throws IOException {
-        MissingMarks marks = new MissingMarks(reader.format());
         Set<BorrowerHash> seen = new HashSet<>();
-        FormatReader.Field watching = new FormatReader.Field(column, Column.Kind.TEXT, Set.of(), Set.of(), text -> {
-            if (BorrowerHash.of(BorrowerColumns.identifierIn(text, marks)).equals(repeated) && !seen.add(repeated)) {
-                throw new BadCell("repeats an earlier borrower", "A dataset that is linked has one row for each");
-            }
-            return 0;
-        });
+        FormatReader.Field watching = new FormatReader.Field(
+                column, Column.Kind.TEXT, Set.of(), Set.of(), new BorrowerNames(reader).decoder(identifier -> {
+                            if (BorrowerHash.of(identifier).equals(repeated) && !seen.add(repeated)) {
+                                throw new BadCell(
+                                        "repeats an earlier borrower", "A dataset that is linked has one row for each");
+                            }
+                            return 0;
+                        }));
         reader.scan(List.of(watching), _ -> true);
         return new ImportException("it changed while it was read");
     }

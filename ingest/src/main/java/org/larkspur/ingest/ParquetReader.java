@@ -40,7 +40,15 @@ final class ParquetReader extends FormatReader {
     private static final int MOST_EXACT_DIGITS = 38;
 
     /** @param reference by position, since DuckDB renames a column whose name another has in any case */
-    private record Stored(String reference, String type, boolean wideDecimal) {}
+    private record Stored(String reference, String type, boolean wideDecimal) {
+        Floats.Width width() {
+            return switch (type) {
+                case "FLOAT" -> Floats.Width.SINGLE;
+                case "FLOAT16" -> Floats.Width.HALF;
+                default -> Floats.Width.DOUBLE;
+            };
+        }
+    }
 
     /**
      * @param digits 0 unless it is a decimal
@@ -131,16 +139,18 @@ final class ParquetReader extends FormatReader {
     private Selected select(Field field) {
         Stored column = stored.get(field.name());
         if (needsDecoding(field)) {
-            return new Selected(field, "coalesce(" + text(column, field) + ", '')", Cells.TEXT, null);
+            Field decoded =
+                    storedKind(field.name()) == Column.Kind.NUMBER ? field.ofPrintedNumbers(column.width()) : field;
+            return new Selected(decoded, "coalesce(" + text(column, field) + ", '')", Cells.TEXT, null);
         }
         String number = field.kind() == Column.Kind.DATE ? days(column) : number(column);
         return new Selected(
                 field,
                 "coalesce(" + number + ", 'NaN'::DOUBLE)",
-                switch (column.type) {
-                    case "FLOAT" -> Cells.WIDENED_FLOATS;
-                    case "FLOAT16" -> Cells.WIDENED_HALVES;
-                    default -> conversions.containsKey(field.name()) ? Cells.DAYS : Cells.DOUBLES;
+                switch (column.width()) {
+                    case SINGLE -> Cells.WIDENED_FLOATS;
+                    case HALF -> Cells.WIDENED_HALVES;
+                    case DOUBLE -> conversions.containsKey(field.name()) ? Cells.DAYS : Cells.DOUBLES;
                 },
                 conversions.get(field.name()));
     }

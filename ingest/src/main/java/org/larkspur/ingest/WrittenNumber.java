@@ -20,6 +20,10 @@ record WrittenNumber(boolean negative, String digits, String exponent, String un
     /** A spreadsheet's format for accounts shows 0 as a dash beside the currency's sign. */
     private static final Pattern ACCOUNTING_ZERO = Pattern.compile("\\p{Lu}{0,3}\\p{Sc} ?-|- ?\\p{Sc}");
 
+    private static final String TWO_READINGS =
+            "has a number whose point or comma may mark either decimals or thousands";
+    private static final String SET_THE_MARK = "Correct it, or " + Format.advice("decimal", "\".\" or \",\"");
+
     private static final Pattern WITH_POINT = grouped('.', ',');
     private static final Pattern WITH_COMMA = grouped(',', '.');
 
@@ -103,14 +107,23 @@ record WrittenNumber(boolean negative, String digits, String exponent, String un
         return value.doubleValue();
     }
 
+    /** The only decimal mark that fits it, or else the file's, which is null if it is not known. */
+    char markGiven(Character decimal) throws BadCell {
+        if (!hasTwoReadings()) {
+            return fits('.') ? '.' : ',';
+        } else if (decimal == null) {
+            throw new BadCell(TWO_READINGS, SET_THE_MARK);
+        }
+        return decimal;
+    }
+
     private char markIn(Format format) throws BadCell {
-        String advice = "Correct it, or " + Format.advice("decimal", "\".\" or \",\"");
         if (format.decimal() == null && (hasTwoReadings() || (fits(',') && !fits('.')))) {
-            throw new BadCell("has a number whose point or comma may mark either decimals or thousands", advice);
+            throw new BadCell(TWO_READINGS, SET_THE_MARK);
         }
         char mark = format.decimal() == null ? '.' : format.decimal();
         if (!fits(mark)) {
-            throw new BadCell("is not a number with a decimal " + (mark == '.' ? "point" : "comma"), advice);
+            throw new BadCell("is not a number with a decimal " + (mark == '.' ? "point" : "comma"), SET_THE_MARK);
         }
         return mark;
     }

@@ -65,7 +65,13 @@ class BorrowerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"'',is empty", "NULL,is empty", "1.23457E+11,is a number that may have lost digits"})
+    @CsvSource({
+        "'',is empty",
+        "NULL,is empty",
+        "None,is empty",
+        "1.2345678901234568E17,is a number that may have lost digits",
+        "1.23457E+11,is a number that may have lost digits"
+    })
     void aCellThatNamesNobodyIsRefusedByItsLine(String cell, String problem) throws IOException {
         write(
                 withSchema(folder).resolve("loans.csv"),
@@ -125,5 +131,68 @@ class BorrowerTest {
                 .map(row -> BorrowerHash.in(
                         row.stream().mapToDouble(cell -> cell).toArray(), row.size() - BorrowerColumns.COUNT))
                 .toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            310004109.0      | 310004109
+            310004109,00     | 310004109
+            3.10004109E8     | 310004109
+            3,10004109E8     | 310004109
+            3.10004109e+08   | 310004109
+            3.1E8            | 310000000
+            310,004,109      | 310004109
+            310.004.109      | 310004109
+            310 004 109      | 310004109
+            310,004,109.00   | 310004109
+            -17.0            | -17
+            007.0            | 007
+            007              | 007
+            12E34            | 12E34
+            +4915112345678   | +4915112345678
+            046 454 286      | 046 454 286
+            1234.01          | 1234.01
+            10.0.0.7         | 10.0.0.7
+            123.456.789-09   | 123.456.789-09
+            """)
+    void anIdentifierThatIsSpeltAsAWholeNumberIsThatNumber(String cell, String identifier) throws IOException {
+        write(withSchema(folder).resolve("loans.csv"), "key;id;x\n1;" + cell + ";1\n2;other;1\n");
+
+        assertThat(borrowersOf(Export.in(folder))).startsWith(BorrowerHash.of(identifier));
+    }
+
+    @Test
+    void theFilesDecimalMarkDecidesForKeysAndBorrowersAlike() throws IOException {
+        write(withSchema(folder).resolve("loans.csv"), "key;id;x\n2,000;123.000;1\n3.000;124,000;1\n");
+        assertThatThrownBy(() -> Export.in(folder)).hasMessageContaining("either decimals or thousands in line 2");
+
+        write(folder.resolve("loans.format.json"), "{\"decimal\": \",\"}");
+        Export export = Export.in(folder);
+
+        assertThat(export.rows().keySet()).containsExactly(2L, 3000L);
+        assertThat(borrowersOf(export)).containsExactly(BorrowerHash.ofKey(123_000), BorrowerHash.ofKey(124));
+    }
+
+    @Test
+    void floatsOf32BitsNameBorrowersOnlyWhileTheyHoldEveryDigit() throws Exception {
+        String rows = "SELECT range AS key, (%d + range)::FLOAT AS id, 0.5 AS x FROM range(3)";
+        Path file = withSchema(folder).resolve("loans.parquet");
+        parquet(file, rows.formatted(16_777_213), "");
+        assertThat(borrowersOf(Export.in(folder))).endsWith(BorrowerHash.ofKey(16_777_215));
+
+        parquet(file, rows.formatted(16_777_214), "");
+        assertThatThrownBy(() -> Export.in(folder))
+                .hasMessageContaining("column 'id' is a number that may have lost digits in row 3");
+    }
+
+    @Test
+    void floatsOf32BitsAreRefusedInATextFileToo() throws IOException {
+        Path file = withSchema(folder).resolve("loans.csv");
+        write(file, lines("key,id,x", 90, row -> row + "," + (310_004_109.0 + 77 * row) + ",1"));
+        assertThat(borrowersOf(Export.in(folder))).startsWith(BorrowerHash.ofKey(310_004_109));
+
+        write(file, lines("key,id,x", 90, row -> row + "," + (float) (310_004_109.0 + 77 * row) + ",1"));
+        assertThatThrownBy(() -> Export.in(folder))
+                .hasMessageContaining("column 'id' has only numbers that fit a 32-bit float");
     }
 }
