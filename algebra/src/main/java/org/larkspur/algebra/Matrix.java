@@ -7,7 +7,9 @@ public final class Matrix {
     private final int rows;
     private final int cols;
     private final double[] values;
-    private Lineage lineage;
+
+    /** A copy in another process works it out again, from the values that it has. */
+    private transient Lineage lineage;
 
     /** Takes over {@code values}, which the caller must not change afterwards. */
     public Matrix(int rows, int cols, double[] values) {

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -298,5 +299,16 @@ class SiteTotalTest {
             deep = deep.map(UnaryOp.SIGMOID).zip(BinaryOp.ADD, column(2));
         }
         assertThat(site.agreed(new Fragment.Sums(ALL, deep))).isInstanceOf(Cells.class);
+    }
+
+    @Test
+    void gapsOfManyFilledColumnsAreFilledAtTheWorkersToo() {
+        RowExpr stored = RowExpr.concat(
+                List.of(ordinary(), column(Loans.SOME_MISSING), ordinary().map(UnaryOp.ABS)));
+        RowExpr filled = stored.map(UnaryOp.IS_NAN).choose(RowExpr.constant(workers + 0.25), stored);
+
+        Cells sums = (Cells) site.agreed(new Fragment.Sums(ALL, filled));
+
+        assertThat(DoubleStream.of(sums.values().values())).allMatch(Double::isFinite);
     }
 }

@@ -20,13 +20,28 @@ final class CurveSummary implements Shardable<CurveSummary.Found> {
     /** @param ends of no cells if the curves were clamped */
     record Found(ClampedSums sums, ExtremeCells ends) {}
 
-    /** @param floors one for each curve, as are the caps */
-    record Plan(RowExpr curves, double[] floors, double[] caps, int threshold) implements ShardPlan<Found> {
-        static Plan unclamped(RowExpr curves, int threshold) {
-            Plan plan = new Plan(curves, new double[curves.cols()], new double[curves.cols()], threshold);
+    /**
+     * It names its curves by their place in a layout, so that a worker makes their formula, and marks their gaps, for itself.
+     *
+     * @param design the prepared columns
+     * @param run of the design's {@link PreparedLayout}
+     * @param floors one for each curve, as are the caps
+     */
+    record Plan(RowExpr design, int run, double[] floors, double[] caps, int threshold) implements ShardPlan<Found> {
+        static Plan unclamped(RowExpr design, int run, int threshold) {
+            int cols = runOf(design, run).curves().cols();
+            Plan plan = new Plan(design, run, new double[cols], new double[cols], threshold);
             Arrays.fill(plan.floors, Double.NEGATIVE_INFINITY);
             Arrays.fill(plan.caps, Double.POSITIVE_INFINITY);
             return plan;
+        }
+
+        private static PreparedLayout.Run runOf(RowExpr design, int run) {
+            return PreparedLayout.of(design).orElseThrow().runs().get(run);
+        }
+
+        RowExpr curves() {
+            return runOf(design, run).curves();
         }
 
         boolean clamps() {
@@ -35,17 +50,17 @@ final class CurveSummary implements Shardable<CurveSummary.Found> {
         }
 
         int bytes() {
-            return ClampedSums.BYTES_OF_A_COLUMN * curves.cols() + ExtremeCells.bytes(colsWithEnds(), threshold);
+            return ClampedSums.BYTES_OF_A_COLUMN * floors.length + ExtremeCells.bytes(colsWithEnds(), threshold);
         }
 
         private int colsWithEnds() {
-            return clamps() ? 0 : curves.cols();
+            return clamps() ? 0 : floors.length;
         }
 
         @Override
         public CurveSummary consumer(Request request) {
-            return new CurveSummary(
-                    this, DerivedTable.of(RowFormula.ofAnyWidth(curves).orElseThrow(), curves, request::table));
+            PreparedLayout.Run own = runOf(design, run);
+            return new CurveSummary(this, DerivedTable.of(own.formula(), own.curves(), request::table));
         }
     }
 

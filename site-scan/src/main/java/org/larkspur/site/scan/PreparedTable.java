@@ -68,6 +68,11 @@ final class PreparedTable implements PanelSource {
         return known;
     }
 
+    /** Before they are squared. */
+    RowExpr columns() {
+        return columns;
+    }
+
     PreparedLayout layout() {
         return bound().layout;
     }

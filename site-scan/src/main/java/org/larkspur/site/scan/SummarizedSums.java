@@ -116,7 +116,7 @@ public final class SummarizedSums {
     private static Optional<List<CurveSummary.Plan>> limitsOf(PreparedTable table, int threshold) {
         List<CurveSummary.Plan> plans = new ArrayList<>();
         for (PreparedLayout.Run run : table.layout().runs()) {
-            CurveSummary.Plan plan = CurveSummary.Plan.unclamped(run.curves(), threshold);
+            CurveSummary.Plan plan = CurveSummary.Plan.unclamped(table.columns(), plans.size(), threshold);
             int[] positions = run.preparer().positions();
             List<PreparedColumn> columns = run.preparer().columns();
             int[] summed = IntStream.range(0, positions.length)
@@ -145,7 +145,9 @@ public final class SummarizedSums {
         List<CompletableFuture<Summary>> wanted = new ArrayList<>();
         for (CurveSummary.Plan limits : question.limits) {
             wanted.add(summary(
-                    request, fragment.cohort(), CurveSummary.Plan.unclamped(limits.curves(), limits.threshold())));
+                    request,
+                    fragment.cohort(),
+                    CurveSummary.Plan.unclamped(limits.design(), limits.run(), limits.threshold())));
             wanted.add(limits.clamps() ? summary(request, fragment.cohort(), limits) : wanted.getLast());
         }
         // A pass that another job began may have failed for a reason of that job's.

@@ -44,7 +44,7 @@ public final class ObjectCodec {
 
     public static byte[] pack(Object value) {
         Kryo kryo = CODECS.obtain();
-        Output bytes = new Output(FIRST_BYTES, -1);
+        Output bytes = new ExactOutput();
         kryo.writeClassAndObject(bytes, value);
         CODECS.free(kryo);
         return bytes.toBytes();
@@ -71,6 +71,25 @@ public final class ObjectCodec {
 
     public static <T> T unpackTight(byte[] payload, Class<T> type) {
         return unpack(new LZ4DecompressorWithLength(LZ4.safeDecompressor()).decompress(payload), type);
+    }
+
+    /** Kryo writes all NaNs alike. A recipe is named by its constants' bits, and must have one name at both ends. */
+    private static final class ExactOutput extends Output {
+        ExactOutput() {
+            super(FIRST_BYTES, -1);
+        }
+
+        @Override
+        public void writeDouble(double value) {
+            writeLong(Double.doubleToRawLongBits(value));
+        }
+
+        @Override
+        public void writeDoubles(double[] values, int offset, int count) {
+            for (int at = offset; at < offset + count; at++) {
+                writeDouble(values[at]);
+            }
+        }
     }
 
     private static final class TableByName extends Serializer<Table> {
