@@ -21,6 +21,12 @@ public final class ExactSums {
         low = new double[cells];
     }
 
+    ExactSums(ExactSums other) {
+        high = other.high.clone();
+        low = other.low.clone();
+        rest.putAll(other.rest);
+    }
+
     public void add(double[] terms) {
         for (int cell = 0; cell < high.length; cell++) {
             add(cell, terms[cell]);

@@ -22,6 +22,18 @@ public final class RunningTotal {
         fractional = new boolean[rows * cols];
     }
 
+    private RunningTotal(RunningTotal other) {
+        rows = other.rows;
+        cols = other.cols;
+        sums = new ExactSums(other.sums);
+        magnitudes = new ExactSums(other.magnitudes);
+        fractional = other.fractional.clone();
+    }
+
+    public RunningTotal copy() {
+        return new RunningTotal(this);
+    }
+
     public void add(double[] part) {
         for (int cell = 0; cell < fractional.length; cell++) {
             double term = part[cell];

@@ -3,6 +3,7 @@ package org.larkspur.coordinator.driver;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.larkspur.accuracy.Combined;
 import org.larkspur.accuracy.Total;
 import org.larkspur.algebra.BinaryOp;
@@ -70,7 +71,7 @@ final class Combine {
             MemoryAccount.current()
                     .hold(this, (long) TableSum.ARRAYS_OF_A_MERGE * table.resultRows() * table.resultCols());
         }
-        Combined table = partials.tableSum().merged(rows);
+        Combined table = partials.tableSum().merged(Set.copyOf(partials.sites()), rows);
         MemoryAccount.current().hold(this, 0);
         return table;
     }

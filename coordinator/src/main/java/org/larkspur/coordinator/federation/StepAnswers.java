@@ -47,7 +47,7 @@ final class StepAnswers {
     private Map<Slot, TableSum> tables = Map.of();
     private boolean paid;
 
-    /** Whether some site's table has other bits than the shared sum holds, as it may once the site has built it anew. */
+    /** Whether some site's table has other bits than the shared sum holds, as it may once the site has built it anew, or the sum is spoilt. */
     private volatile boolean diverged;
 
     /** The sites that have confirmed a table of which there is no copy. */
@@ -178,7 +178,7 @@ final class StepAnswers {
             sum.add(site, sent.digest(), sent.copy().get());
         }
         Optional<Object> digest = sum.digestOf(site);
-        if (digest.isPresent() && !digest.get().equals(sent.digest())) {
+        if (sum.isSpoilt() || (digest.isPresent() && !digest.get().equals(sent.digest()))) {
             diverged = true;
         }
         return digest.filter(sent.digest()::equals).map(_ -> sum);

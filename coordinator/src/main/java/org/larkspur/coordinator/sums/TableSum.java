@@ -40,6 +40,7 @@ public final class TableSum implements Answer.StandIn {
     private RunningTotal running;
 
     private volatile Combined.Tabled merged;
+    private volatile boolean spoilt;
 
     public TableSum(Fragment.Moments moments) {
         rows = moments.resultRows();
@@ -57,21 +58,32 @@ public final class TableSum implements Answer.StandIn {
         return Optional.ofNullable(digests.get(site));
     }
 
-    /** Does nothing if it has a table of that site's already. */
+    /** Does nothing if it has a table of that site's already, or {@link #isSpoilt}. */
     public synchronized void add(SiteId site, Object digest, MomentTable table) {
-        if (digests.containsKey(site)) {
+        if (spoilt || digests.containsKey(site)) {
             return;
         }
         if (merged != null) {
             throw new IllegalStateException("the table has been merged without " + site);
         }
-        running = running == null ? new RunningTotal(rows, cols) : running;
-        running.add(table.cells().values());
-        margins.put(site, TableMargins.of(table));
-        if (symmetric) {
-            diagonals.add(LikelySizes.of(table.cells(), margins.get(site).weight()));
+        boolean whole = false;
+        try {
+            running = running == null ? new RunningTotal(rows, cols) : running;
+            running.add(table.cells().values());
+            margins.put(site, TableMargins.of(table));
+            if (symmetric) {
+                diagonals.add(LikelySizes.of(table.cells(), margins.get(site).weight()));
+            }
+            digests.put(site, digest);
+            whole = true;
+        } finally {
+            spoilt = !whole;
         }
-        digests.put(site, digest);
+    }
+
+    /** Whether a table was added only in part, as when the heap was full. It then takes no other, and is never complete. */
+    public boolean isSpoilt() {
+        return spoilt;
     }
 
     public Set<SiteId> sites() {
@@ -83,24 +95,20 @@ public final class TableSum implements Answer.StandIn {
     }
 
     /**
-     * About the pivots of the site with the most weight. No table can be added afterwards.
+     * About the pivots of the site with the most weight. No table can be added afterwards. A merge that fails leaves the sum as it was.
      *
+     * @param sites all those that the caller asked
      * @param datasetRows at all the sites
      */
-    public synchronized Combined.Tabled merged(long datasetRows) {
+    public synchronized Combined.Tabled merged(Set<SiteId> sites, long datasetRows) {
+        if (!digests.keySet().equals(sites)) {
+            throw new IllegalStateException("a sum over " + digests.keySet() + " was taken for one over " + sites);
+        }
         if (merged == null) {
-            // Forgotten first, so that a merge which runs out of memory cannot move the cells twice.
-            RunningTotal cells = running;
+            merged = merge(running.copy(), datasetRows);
             running = null;
-            try {
-                merged = merge(cells, datasetRows);
-            } finally {
-                margins.clear();
-                diagonals.clear();
-                if (merged == null) {
-                    digests.clear();
-                }
-            }
+            margins.clear();
+            diagonals.clear();
         }
         return merged;
     }

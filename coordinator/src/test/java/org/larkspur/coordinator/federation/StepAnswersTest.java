@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.larkspur.accuracy.Combined;
@@ -45,15 +46,18 @@ class StepAnswersTest {
     private static final Fragment SUMS = new Fragment.Sums(Cohort.allOf(LOANS), X);
     private static final Fragment TABLE = new Fragment.Moments(Cohort.allOf(LOANS), X, X, RowExpr.ONE);
 
+    private static final Set<SiteId> ALL_SITES =
+            IntStream.range(0, SITES).mapToObj(StepAnswersTest::site).collect(Collectors.toSet());
+
     private final TableSums shared = new TableSums(1 << 24);
     private final Map<Object, Long> charged = new HashMap<>();
 
     @Test
     void theOrderOfArrivalChangesNoBitOfATableWhoseSitesChoseTheirOwnPivots() throws Exception {
         Combined.Tabled first =
-                ((TableSum) ask(TABLE, new TableSums(0), 1, StepAnswersTest::sent)).merged(ROWS * SITES);
+                ((TableSum) ask(TABLE, new TableSums(0), 1, StepAnswersTest::sent)).merged(ALL_SITES, ROWS * SITES);
         Combined.Tabled second =
-                ((TableSum) ask(TABLE, new TableSums(0), 2, StepAnswersTest::sent)).merged(ROWS * SITES);
+                ((TableSum) ask(TABLE, new TableSums(0), 2, StepAnswersTest::sent)).merged(ALL_SITES, ROWS * SITES);
 
         assertThat(second.total().sum()).isEqualTo(first.total().sum());
         assertThat(second.total().magnitudes()).isEqualTo(first.total().magnitudes());
@@ -116,6 +120,40 @@ class StepAnswersTest {
 
         assertThat(((CellSum) finish(step, 1, _ -> ones)).total().sum().get(0, 0))
                 .isEqualTo(SITES);
+    }
+
+    @Test
+    void aSumIsMergedOnlyForTheSitesThatItHas() throws Exception {
+        TableSum sum = (TableSum) ask(TABLE, shared, 1, StepAnswersTest::sent);
+
+        assertThatThrownBy(() -> sum.merged(Set.of(site(0)), ROWS)).isInstanceOf(IllegalStateException.class);
+        assertThat(sum.merged(ALL_SITES, ROWS * SITES).total().sum().get(COLS, COLS))
+                .isEqualTo(ROWS * SITES);
+    }
+
+    /** A table of another shape makes the merge throw half way, as a full heap would. */
+    @Test
+    void aMergeThatFailsTakesNoTableOutOfTheSum() {
+        TableSum sum = new TableSum((Fragment.Moments) TABLE);
+        Matrix wide = Matrix.filled(1, COLS + 1, 1);
+        sum.add(site(0), 0, sent(0).copy().orElseThrow());
+        sum.add(site(1), 1, new MomentTable(wide, wide, Matrix.filled(COLS + 2, COLS + 2, 1)));
+
+        assertThatThrownBy(() -> sum.merged(Set.of(site(0), site(1)), ROWS))
+                .isInstanceOf(IndexOutOfBoundsException.class);
+        assertThat(sum.sites()).containsExactlyInAnyOrder(site(0), site(1));
+    }
+
+    @Test
+    void aSumToWhichATableWasAddedInPartIsReplaced() throws Exception {
+        Map<SiteId, DataVersion> versions = ALL_SITES.stream().collect(Collectors.toMap(site -> site, _ -> PINNED));
+        TableSum spoilt = shared.of(new TableSums.Key(TABLE.lineage(), versions), (Fragment.Moments) TABLE);
+        MomentTable tooShort = new MomentTable(Matrix.row(0), Matrix.row(0), Matrix.filled(2, 2, 1));
+        assertThatThrownBy(() -> spoilt.add(site(5), 5, tooShort)).isInstanceOf(IndexOutOfBoundsException.class);
+        StepAnswers step = step(TABLE, shared);
+
+        assertThat(step.beginTry(this).of(site(5), answered(sent(5)))).isEqualTo(new SiteReply.CopyLost(true));
+        assertThat(finish(step, 1, StepAnswersTest::sent)).isNotSameAs(spoilt);
     }
 
     private Answer ask(Fragment fragment, TableSums sums, int order, IntFunction<Answer> answers)
