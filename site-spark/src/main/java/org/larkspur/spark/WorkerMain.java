@@ -1,8 +1,10 @@
 package org.larkspur.spark;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.spark.SecurityManager;
 import org.apache.spark.SparkConf;
 import org.apache.spark.deploy.worker.Worker;
@@ -13,10 +15,15 @@ import org.larkspur.site.OperatorPages;
 import org.larkspur.site.WorkersConfig;
 import org.larkspur.spark.cluster.ProcessHealth;
 import org.larkspur.spark.cluster.SparkSettings;
+import org.larkspur.spark.worker.CopyLease;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import scala.Option;
 
 /** Runs Spark's standalone worker, which starts the process that scans, and starts it again when it ends. */
 public final class WorkerMain {
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerMain.class);
+
     private WorkerMain() {}
 
     /** Takes the workers' configuration, and then this one's name. */
@@ -26,9 +33,23 @@ public final class WorkerMain {
         WorkersConfig.Worker own = config.worker(arguments[1]);
         WorkersConfig.privateFolder(own.stateDir());
         WorkersConfig.privateFolder(config.scratchDir());
+        FatalErrors.essential("copy-lease").start(() -> enforceLease(own.stateDir()));
         Worker worker = start(config, own);
         try (OperatorPages _ = health(worker, config, own).serveAt(config.workerHttp())) {
             worker.rpcEnv().awaitTermination();
+        }
+    }
+
+    private static void enforceLease(Path stateDir) {
+        CopyLease lease = new CopyLease(stateDir, System.nanoTime());
+        while (true) {
+            try {
+                lease.deleteIfExpired(System.nanoTime());
+            } catch (IOException | UncheckedIOException e) {
+                LOG.error(
+                        "Rows that the gateway no longer confirms could not be deleted, which will be tried again", e);
+            }
+            LockSupport.parkNanos(CopyLease.BETWEEN_LOOKS.toNanos());
         }
     }
 

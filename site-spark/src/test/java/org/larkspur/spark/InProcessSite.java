@@ -168,6 +168,7 @@ final class InProcessSite implements Cluster {
         for (Map.Entry<String, ShardScanner> worker : scanners.entrySet()) {
             if (!paused.contains(worker.getKey())) {
                 worker.getValue().heartbeat();
+                worker.getValue().dropOldCopies();
                 worker.getValue().refill();
                 worker.getValue().heartbeat();
             }

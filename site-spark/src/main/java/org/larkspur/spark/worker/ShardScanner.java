@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -52,12 +53,14 @@ public final class ShardScanner implements AutoCloseable {
 
     private final WorkerIncarnation incarnation;
     private final GatewayEndpoint gateway;
+    private final Path stateDir;
     private final Path spill;
     private final RowMemory memory;
     private final SharedScan scan;
     private final BlockCache copies;
     private final Map<Long, KeptValues> registrations = new ConcurrentHashMap<>();
     private volatile Optional<ShardAssignment> assignment = Optional.empty();
+    private final AtomicBoolean confirmed = new AtomicBoolean();
     private final AtomicInteger failedRefills = new AtomicInteger();
     private volatile boolean prefetched;
     private volatile boolean warming;
@@ -81,10 +84,11 @@ public final class ShardScanner implements AutoCloseable {
             DiskWatch disk) {
         this.incarnation = incarnation;
         this.gateway = gateway;
-        this.spill = stateDir.resolve("spill");
+        this.spill = CopyLease.spillIn(stateDir);
+        this.stateDir = stateDir;
         this.memory = new RowMemory(memoryBytes, RowMemory.spillFor(memoryBytes), spill, SpillDisk.of(spill, 1), disk);
         this.scan = SharedScan.withoutPauses(threads, memory, System::nanoTime);
-        this.copies = new BlockCache(stateDir.resolve("tables"), gateway, disk);
+        this.copies = new BlockCache(CopyLease.tablesIn(stateDir), gateway, disk);
     }
 
     public String name() {
@@ -108,9 +112,10 @@ public final class ShardScanner implements AutoCloseable {
         });
     }
 
-    /** Calls {@link #heartbeat} and {@link #refill} from now on, on two threads: a refill may take hours. */
+    /** Calls {@link #heartbeat}, {@link #dropOldCopies} and {@link #refill} from now on, each on a thread: a refill may take hours. */
     public void startHeartbeats() {
         FatalErrors.essential("heartbeat").start(() -> repeat(this::heartbeat));
+        FatalErrors.essential("deletion of old copies").start(() -> repeat(this::dropOldCopies));
         FatalErrors.essential("refill").start(() -> repeat(this::refill));
     }
 
@@ -135,9 +140,18 @@ public final class ShardScanner implements AutoCloseable {
                 .filter(Objects::nonNull)
                 .forEach(KeptValues::close);
         assignment = Optional.of(latest);
+        confirmed.set(true);
     }
 
-    /** Brings the disk in line with the last orders. */
+    /** Deletes what the gateway has not named in a new answer, and renews the {@link CopyLease} on the rest. */
+    public void dropOldCopies() throws IOException {
+        if (confirmed.getAndSet(false)) {
+            copies.keepOnly(assignment.orElseThrow().digests());
+            CopyLease.renew(stateDir);
+        }
+    }
+
+    /** Fetches what the last orders name. */
     public void refill() throws IOException {
         Optional<ShardAssignment> latest = assignment;
         if (latest.isEmpty()) {
@@ -147,7 +161,6 @@ public final class ShardScanner implements AutoCloseable {
             try (var _ = memory.diskWatch().begin()) {
                 Files.createDirectories(spill);
             }
-            copies.keepOnly(latest.get().digests());
             for (Shard shard : latest.get().shards()) {
                 copies.prefetch(latest.get().current(), shard, () -> closed);
             }
