@@ -66,6 +66,8 @@ record Assignment(Stamp stamp, Purpose purpose, Wire.Deal deal, Fragment side) i
     public Optional<Refusal> objectionUnder(SitePolicy terms) {
         if (!terms.exchangesWith(peer())) {
             return Optional.of(Refusal.NOT_OPTED_IN);
+        } else if (deal.getLinked() && calls() && terms.sharingWith(peer()).isEmpty()) {
+            return Optional.of(Refusal.BORROWERS_NOT_SHARED);
         } else if (!dealer().map(terms::trustsDealer).orElse(true)) {
             return Optional.of(Refusal.DEALER_NOT_NAMED);
         }

@@ -197,6 +197,25 @@ class ExchangeTest {
     }
 
     @Test
+    void aLenderThatNoLongerSharesItsBorrowersMeetsNoRangeThatWasMadeFromThem() throws Exception {
+        start(AUTHORITY.issueToSite("partner"), AUTHORITY.issueToSite("lender"));
+        Wire.Deal linked = Wire.Deal.newBuilder()
+                .setJob("job")
+                .setRows(ROWS)
+                .setPeer("partner")
+                .setCalls(true)
+                .setPeerCols(SHAPE.hostCols())
+                .setSeed(seed(1))
+                .setLinked(true)
+                .build();
+
+        assertThat(refusalOf(
+                        lender.multiply(new Stamp(new AttemptId(new JobId("build"), 1), 0, 1), linked, wanted::get)))
+                .isEqualTo(Refusal.BORROWERS_NOT_SHARED);
+        assertThat(tap.toHost.size()).isZero();
+    }
+
+    @Test
     void aPartnerThatHasNotOptedInGetsNoRow() throws Exception {
         start(AUTHORITY.issueToSite("partner"), AUTHORITY.issueToSite("lender"));
         partner.exchangeWith();

@@ -10,6 +10,7 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.RowAlignment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
@@ -53,6 +54,7 @@ public final class Dealer implements AutoCloseable {
                 .setCalls(calls)
                 .setFirstRow(calls ? 0 : pairing.firstRow())
                 .setRows(pairing.rows())
+                .setLinked(pairing.alignment() instanceof RowAlignment.Linked)
                 .setPeerCols(peer.side().resultRows())
                 .setThreshold(party.threshold());
     }
