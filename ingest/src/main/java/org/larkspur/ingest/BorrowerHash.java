@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import javax.crypto.Cipher;
 
 /**
  * A person, as the first 128 bits of the SHA-256 of an identifier. The hash has no secret, so whoever holds it can try every possible
@@ -13,7 +14,7 @@ public record BorrowerHash(long high, long low) {
     /** So many cells hold one, as whole numbers that a double has exactly. */
     public static final int CELLS = 3;
 
-    /** Stands for a borrower whom a lender does not name. */
+    /** In a stored range, a borrower for whom the lender gave neither a name nor a pseudonym. */
     public static final BorrowerHash UNNAMED = new BorrowerHash(0, 0);
 
     private static final int SPARE_BITS = 11;
@@ -40,6 +41,13 @@ public record BorrowerHash(long high, long low) {
         return new BorrowerHash(
                 (long) cells[from] << SPARE_BITS | spare >>> SPARE_BITS,
                 (long) cells[from + 1] << SPARE_BITS | (spare & SPARE));
+    }
+
+    /** Another name for the same person, which tells nothing without the key of that block cipher. */
+    public BorrowerHash under(Cipher cipher) {
+        ByteBuffer block = ByteBuffer.wrap(cipher.update(
+                ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array()));
+        return new BorrowerHash(block.getLong(), block.getLong());
     }
 
     public void writeTo(double[] cells, int from) {

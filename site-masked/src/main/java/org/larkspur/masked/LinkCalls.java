@@ -214,7 +214,8 @@ final class LinkCalls implements AutoCloseable {
                     session,
                     sharing == Sharing.OPEN
                             ? borrowers
-                            : new PrivateMatch(session, linking.folder(), here.throttle())
+                            : new PrivateMatch(
+                                            session, linking.folder(), here.throttle(), linking.pseudonymsFor(partner))
                                     .knownAmong(borrowers, ofSecret, version),
                     progress.getRows());
         }

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import javax.crypto.Cipher;
 import org.larkspur.ingest.BorrowerHash;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
@@ -14,8 +15,12 @@ import org.larkspur.site.store.LinkFolder;
 import org.larkspur.site.store.RowFile;
 import org.larkspur.site.store.SortedLookup;
 
-/** A lender's side of private matching: it finds which of its borrowers the partner knows, and shows the partner none of them. */
-record PrivateMatch(LinkSession partner, LinkFolder folder, CpuThrottle throttle) {
+/**
+ * A lender's side of private matching: it finds which of its borrowers the partner knows, and shows the partner none of the others.
+ *
+ * @param pseudonyms under a key that only the lender has. The partner draws a stranger's folds from that, so they last
+ */
+record PrivateMatch(LinkSession partner, LinkFolder folder, CpuThrottle throttle, Cipher pseudonyms) {
     /** Of the steps from one row to the next, by so much may those up outnumber those down, besides chance. */
     private static final double MOST_TREND = 0.2;
 
@@ -43,7 +48,7 @@ record PrivateMatch(LinkSession partner, LinkFolder folder, CpuThrottle throttle
     /**
      * @param files belongs to the partner's secret
      * @param version names these borrowers
-     * @return the same rows, with {@link BorrowerHash#UNNAMED} for each whom the partner lacks
+     * @return the same rows, with a pseudonym for each whom the partner lacks
      */
     RowSource knownAmong(RowSource borrowers, Path files, String version) throws IOException {
         BlindTags.Blind blind = BlindTags.Blind.fresh();
@@ -101,13 +106,14 @@ record PrivateMatch(LinkSession partner, LinkFolder folder, CpuThrottle throttle
         }
     }
 
-    private static void match(RowSource byTag, RowFile theirs, RowSource.Sink sink) throws IOException {
+    private void match(RowSource byTag, RowFile theirs, RowSource.Sink sink) throws IOException {
         double[] row = new double[BorrowerHash.CELLS];
         try (SortedLookup known = new SortedLookup(theirs)) {
             byTag.sendTo((high, cells, from) -> {
                 boolean found = known.find(high, rest -> rest[0] == cells[from + BorrowerHash.CELLS + 1])
                         .isPresent();
-                (found ? BorrowerHash.in(cells, from) : BorrowerHash.UNNAMED).writeTo(row, 0);
+                BorrowerHash borrower = BorrowerHash.in(cells, from);
+                (found ? borrower : borrower.under(pseudonyms)).writeTo(row, 0);
                 sink.accept((long) cells[from + BorrowerHash.CELLS], row, 0);
             });
         }

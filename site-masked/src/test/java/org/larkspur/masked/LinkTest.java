@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +34,7 @@ import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
 import org.larkspur.site.boundary.AuditFindings;
 import org.larkspur.site.boundary.ReceiptTotals;
+import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
 @Timeout(120)
@@ -98,6 +100,34 @@ class LinkTest {
         }
         assertThat(sent(lender, "borrowers")).isEqualTo(BORROWERS.length);
         assertThat(sent(partner, "tags")).isEqualTo(showsMisses ? 0 : 800);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"open", "private"})
+    void aPersonKeepsOneFoldWhenOtherLoansLeaveEvenIfThePartnerLacksThatPerson(String mode) throws Exception {
+        start(BORROWERS, mode, Integer.MAX_VALUE);
+        awaitLinkOf(BORROWERS, KNOWN);
+        Map<Integer, Double> before = foldsOf(BORROWERS);
+
+        int[] later = IntStream.of(BORROWERS).skip(100).toArray();
+        lender.publish(later);
+        awaitLinkOf(later, KNOWN);
+
+        assertThat(before).containsAllEntriesOf(foldsOf(later));
+        assertThat(before.values()).doesNotHaveDuplicates();
+    }
+
+    private Map<Integer, Double> foldsOf(int[] borrowers) {
+        Snapshot linked = partner.store.current();
+        Table hashes =
+                linked.keyHashes().get(linked.tables().get(BUREAU).holding().keys());
+        double[] cells = hashes.block(0).toArray(ValueLayout.JAVA_DOUBLE);
+        Map<Integer, Double> folds = new HashMap<>();
+        for (int row = 0; row < borrowers.length; row++) {
+            double hash = cells[row];
+            assertThat(folds.computeIfAbsent(borrowers[row], _ -> hash)).isEqualTo(hash);
+        }
+        return folds;
     }
 
     @Test

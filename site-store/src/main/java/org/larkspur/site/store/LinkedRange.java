@@ -1,7 +1,6 @@
 package org.larkspur.site.store;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -166,18 +165,15 @@ record LinkedRange(StoreSettings settings, TableDirectory directory, TableImport
             }
         }
 
-        /** One person's rows share a fold, whichever lenders they are at. */
+        /** One person's rows share a fold, whichever lenders they are at, and whether or not the partner knows that person. */
         private void fill(Optional<double[]> found, BorrowerHash borrower, long key) {
             found.ifPresentOrElse(
                     own -> System.arraycopy(own, BorrowerHash.CELLS, row, 0, width),
                     () -> Arrays.fill(row, 0, width, Double.NaN));
             row[width] = found.isPresent() ? 1 : 0;
             borrower.writeTo(row, width + 1);
-            ByteBuffer drawn = ByteBuffer.allocate(2 * Long.BYTES)
-                    .putLong(found.isPresent() ? borrower.high() : key)
-                    .putLong(found.isPresent() ? borrower.low() : 0);
-            row[row.length - 1] =
-                    (double) (ByteBuffer.wrap(folds.update(drawn.array())).getLong() >>> 11);
+            BorrowerHash drawn = borrower.equals(BorrowerHash.UNNAMED) ? new BorrowerHash(key, 0) : borrower;
+            row[row.length - 1] = (double) (drawn.under(folds).high() >>> 11);
         }
 
         /** Two people whose hashes begin alike count as one, which only makes the rules stricter. */

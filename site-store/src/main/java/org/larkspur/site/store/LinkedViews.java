@@ -196,9 +196,24 @@ public final class LinkedViews {
                     own.getFirst().link.rowsPerPersonInAll(),
                     own.stream().mapToLong(range -> range.cells.rowsPerPerson()).sum());
             tables.put(dataset, stacked(holding, own, Range::cells, most));
-            keyHashes.putIfAbsent(holding.keys(), stacked(hashes, own, Range::foldHashes, 1));
+            keyHashes.putIfAbsent(holding.keys(), stacked(hashes, own, range -> foldsOf(range, taken), 1));
         });
         return new Snapshot(nameOf(chosen), tables, keyHashes, this);
+    }
+
+    /**
+     * All the ranges of the same loans take their folds from the first, by name. That depends on no other lender's, so
+     * {@link #alignmentOf} names it.
+     */
+    private static NarrowedTable foldsOf(Range range, List<Range> taken) {
+        People.Lent lent = range.link.lent();
+        return taken.stream()
+                .filter(other -> other.link.lender().equals(lent.lender())
+                        && other.link.lent().follows().equals(lent.follows())
+                        && other.link.lent().version().equals(lent.version()))
+                .min(Comparator.comparing(other -> other.link.dataset()))
+                .orElseThrow()
+                .foldHashes;
     }
 
     private static Table stacked(Holding holding, List<Range> own, Function<Range, NarrowedTable> columns, int most) {

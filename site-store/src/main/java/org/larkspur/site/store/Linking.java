@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import javax.crypto.Cipher;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.id.DataVersion;
@@ -102,6 +103,11 @@ public final class Linking {
     /** 32 bytes that only this site knows, and that last as long as its secret. */
     public byte[] secretFor(String purpose) throws IOException {
         return settings.siteSecret().derive("link " + purpose);
+    }
+
+    /** Names, to one partner, the borrowers whom it does not know. */
+    public Cipher pseudonymsFor(SiteId partner) throws IOException {
+        return settings.siteSecret().blockHash("pseudonyms at " + partner);
     }
 
     private Optional<Part> partOf(Pin pin, DatasetName dataset) {
