@@ -51,8 +51,15 @@ public sealed interface Combined {
         }
     }
 
-    /** @param magnitudesIfRepeated of a product with a score, if they differ from the total's; see {@link RepeatedTerms} */
-    record Summed(Total total, Optional<Matrix> magnitudesIfRepeated) implements Combined {
+    /**
+     * @param magnitudesIfRepeated of a product with a score, if they differ from the total's; see {@link RepeatedTerms}
+     * @param variances of the noise in a joined sum's cells
+     */
+    record Summed(Total total, Optional<Matrix> magnitudesIfRepeated, Optional<Matrix> variances) implements Combined {
+        public Summed(Total total, Optional<Matrix> magnitudesIfRepeated) {
+            this(total, magnitudesIfRepeated, Optional.empty());
+        }
+
         public Summed(Total total) {
             this(total, Optional.empty());
         }

@@ -10,6 +10,7 @@ import org.larkspur.accuracy.Combined;
 import org.larkspur.accuracy.ReplySource;
 import org.larkspur.accuracy.Round;
 import org.larkspur.algebra.Lineage;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.rows.RowExpr;
@@ -20,7 +21,7 @@ import org.larkspur.planner.rewrite.SiteGroups;
 
 /**
  * Answers each {@link Fragment.LogitFit} by asking its source for gradients, and passes all else on. A fit is made once. A
- * perturbed run is given the same coefficients, moved by about the distance between the ends of the search's two descents.
+ * perturbed run is given the same coefficients, moved by about the error that the fit's noise can leave.
  */
 public final class FitReplies implements ReplySource {
     private final SiteGroups groups;
@@ -63,7 +64,13 @@ public final class FitReplies implements ReplySource {
                                         new Round(List.of(new Round.Request(question, Asker.OWN)), round.liveRows()))
                                 .getFirst();
                         if (reply.reply() instanceof Reply.Value value) {
-                            return value.cells();
+                            Matrix none = Matrix.filled(
+                                    value.cells().rows(), value.cells().cols(), 0);
+                            return new NoisySum(
+                                    value.cells(),
+                                    reply instanceof Combined.Summed summed
+                                            ? summed.variances().orElse(none)
+                                            : none);
                         }
                         throw new JoinedFitting.Refused(reply);
                     })

@@ -21,11 +21,17 @@ final class JoinedFitting {
     /** A perturbed run moves a cell by one to two last places of its magnitude. */
     private static final double MOVE_OF_A_UNIT = 1.5 * Math.ulp(1.0);
 
+    /** The share of a known deviation by which a perturbed run moves. With the check's margin, the stated error is 15 deviations. */
+    private static final double SHARE_OF_A_DEVIATION = 0.5;
+
+    /** What two draws of the known noise may differ by, in deviations of one. Any more has some other cause, and counts in full. */
+    private static final double EXPLAINED = 4;
+
     private static final int MOST_GRADIENTS = 160;
 
     interface Sums {
         /** @throws Refused if a site refuses it */
-        Matrix of(Fragment sum) throws InterruptedException;
+        NoisySum of(Fragment sum) throws InterruptedException;
     }
 
     static final class Refused extends RuntimeException {
@@ -71,13 +77,12 @@ final class JoinedFitting {
                 given,
                 lenders.columns().cols(),
                 point -> sums.of(new LogitGradient(
-                                        lenders.cohort(),
-                                        lenders.columns(),
-                                        Matrix.column(point),
-                                        lenders.label(),
-                                        lenders.weight())
-                                .fragment())
-                        .values());
+                                lenders.cohort(),
+                                lenders.columns(),
+                                Matrix.column(point),
+                                lenders.label(),
+                                lenders.weight())
+                        .fragment()));
     }
 
     private Combined search() throws InterruptedException {
@@ -87,13 +92,11 @@ final class JoinedFitting {
         LogitSearch search = new LogitSearch(
                 given,
                 MOST_GRADIENTS,
-                point ->
-                        sums.of(fit.gradientAt(Matrix.column(point)).fragment()).values());
+                point -> sums.of(fit.gradientAt(Matrix.column(point)).fragment()));
         // Steps are still cut short by the given curvature. A learned one, less its penalty, may be negative.
         search.assume(better.curvature());
         double[] rough = search.descend(better.start());
         double[] first = fit.hessian() ? withTheHessian(search, rough) : rough;
-        double[] firstsLastStep = search.lastStep();
         double[] second = search.descend(search.near(first));
         System.arraycopy(second, 0, cells, 0, size);
         cells[size] = distance(first, second) / Math.max(LogitSearch.norm(second), Double.MIN_NORMAL);
@@ -101,44 +104,64 @@ final class JoinedFitting {
         double[] magnitudes = new double[cells.length];
         Arrays.setAll(
                 magnitudes, i -> i >= size && errors[i] == 0 ? 0 : Math.abs(cells[i]) + errors[i] / MOVE_OF_A_UNIT);
-        Spectra.Eigen axes = search.axes();
-        Total along = errorsAlong(axes, cellsBy(i -> second[i] - first[i]), firstsLastStep, search.lastStep());
+        Spectra.Eigen axes = Spectra.eigen(search.covariance());
+        Total along = errorsAlong(axes, cellsBy(i -> second[i] - first[i]), search.lastStep());
         return new Combined.Fitted(new Total(Matrix.column(cells), magnitudes), axes.vectors(), along);
     }
 
     /** Notes the Hessian at a descent's end, and lets it guide the descent further. */
     private double[] withTheHessian(LogitSearch search, double[] rough) throws InterruptedException {
-        Optional<Matrix> found = hessianAt(rough);
+        Optional<NoisySum> found = hessianAt(rough);
         if (found.isEmpty()) {
             return rough;
         }
-        Matrix twice = found.get();
+        Matrix twice = found.get().cells();
         Matrix hessian = Cellwise.tabulate(size, size, (i, j) -> (twice.get(i, j) + twice.get(j, i)) / 2);
         search.assume(hessian);
         double[] end = search.resume();
         double moved = search.typicalChangeOfAScore(cellsBy(i -> end[i] - rough[i]));
-        putHessian(hessian, HessianNoise.of(twice), moved);
+        putHessian(hessian, errorsOf(found.get()), moved);
         return end;
     }
 
     /** Each cell off the diagonal comes twice, with other noise. Empty if a site refuses some column. */
-    private Optional<Matrix> hessianAt(double[] point) throws InterruptedException {
+    private Optional<NoisySum> hessianAt(double[] point) throws InterruptedException {
         LogitGradient gradient = fit.gradientAt(Matrix.column(point));
         int own = lenders.columns().cols();
         double[] found = new double[size * size];
+        double[] variances = new double[found.length];
         for (int first = 0; first < size; passesOfTheHessian++) {
             int count = Math.min(LogitHessian.MOST_COLUMNS, (first < own ? own : size) - first);
             try {
-                Matrix columns = sums.of(new LogitHessian(gradient, first, count).fragment());
+                NoisySum columns = sums.of(new LogitHessian(gradient, first, count).fragment());
                 for (int cell = 0; cell < count * size; cell++) {
-                    found[first * size + cell] = columns.get(cell % size, cell / size);
+                    found[first * size + cell] = columns.cells().get(cell % size, cell / size);
+                    variances[first * size + cell] = columns.variances().get(cell % size, cell / size);
                 }
             } catch (Refused _) {
                 return Optional.empty();
             }
             first += count;
         }
-        return Optional.of(new Matrix(size, size, found));
+        return Optional.of(new NoisySum(new Matrix(size, size, found), new Matrix(size, size, variances)));
+    }
+
+    /** Of the mean of each cell and its mirror image. */
+    private Matrix errorsOf(NoisySum twice) {
+        return Cellwise.tabulate(
+                size,
+                size,
+                (i, j) -> errorOf(
+                        Math.sqrt(twice.variances().get(i, j)
+                                        + twice.variances().get(j, i))
+                                / Math.sqrt(2),
+                        twice.cells().get(i, j) - twice.cells().get(j, i)));
+    }
+
+    /** @param gap between two results that each have noise of that deviation */
+    private static double errorOf(double deviation, double gap) {
+        return Math.hypot(
+                SHARE_OF_A_DEVIATION * deviation, Math.max(0, Math.abs(gap) - EXPLAINED * deviation) / Math.sqrt(2));
     }
 
     /** @param moved by a typical score since it was taken. No slope changes by a greater share than its score does */
@@ -149,20 +172,13 @@ final class JoinedFitting {
         }
     }
 
-    /**
-     * The two ends may lie together by chance. So the descents' last steps count too, and each axis is also given the mean noise
-     * of a gradient, though never more than the whole error that was seen.
-     */
-    private Total errorsAlong(Spectra.Eigen axes, double[] gap, double[] oneStep, double[] otherStep) {
+    /** The known noise is a floor, since the two ends may lie together by chance. A last step that was long counts as a gap too. */
+    private Total errorsAlong(Spectra.Eigen axes, double[] gap, double[] lastStep) {
         Matrix gaps = Products.times(new Matrix(1, size, gap), axes.vectors());
-        Matrix one = Products.times(new Matrix(1, size, oneStep), axes.vectors());
-        Matrix other = Products.times(new Matrix(1, size, otherStep), axes.vectors());
-        double[] gains = axes.values().values();
-        double[] seen = cellsBy(k ->
-                Math.max(Math.abs(gaps.get(0, k)), Math.max(Math.abs(one.get(0, k)), Math.abs(other.get(0, k))) / 2));
-        double noise = LogitSearch.norm(cellsBy(k -> seen[k] / gains[k])) / Math.sqrt(size);
-        double whole = LogitSearch.norm(seen);
-        double[] along = cellsBy(k -> Math.hypot(seen[k], Math.min(noise * Math.abs(gains[k]), whole)) / Math.sqrt(2));
+        Matrix steps = Products.times(new Matrix(1, size, lastStep), axes.vectors());
+        double[] along = cellsBy(k -> errorOf(
+                Math.sqrt(Math.abs(axes.values().values()[k])),
+                Math.max(Math.abs(gaps.get(0, k)), Math.abs(steps.get(0, k)))));
         return new Total(Matrix.column(along), cellsBy(k -> along[k] / MOVE_OF_A_UNIT));
     }
 

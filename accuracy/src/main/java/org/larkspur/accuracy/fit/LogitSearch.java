@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.kernels.dense.Cellwise;
+import org.larkspur.kernels.dense.Products;
 import org.larkspur.kernels.dense.Solvers;
-import org.larkspur.kernels.dense.Spectra;
 
 /**
  * Finds a logit's coefficients by BFGS, from gradients that have noise in their last digits. BFGS may overrate the curvature in
@@ -18,14 +18,22 @@ final class LogitSearch {
 
     private static final double NOISE_AT_MOST = 1e-9;
 
+    /** A joined fit's last step counts as an error, and a slope may be a small share of the coefficients. */
+    private static final double ENOUGH_IF_JOINED = 1e-12;
+
     /** BFGS takes a longer step now and then while it still gains. */
     private static final int STEPS_WITHOUT_GAIN = 3;
+
+    /** Mean squares, in deviations of the known noise. A gradient under the first ends a descent, and only a change over the second teaches. */
+    private static final double ONLY_NOISE = 4;
+
+    private static final double ABOVE_THE_NOISE = 100;
 
     private static final double MOVE = 1e-7;
 
     interface Gradients {
         /** Of the loss without its penalty. */
-        double[] at(double[] coefficients) throws InterruptedException;
+        NoisySum at(double[] coefficients) throws InterruptedException;
     }
 
     /** @param curvature a guess at the Hessian of the loss without its penalty */
@@ -42,6 +50,7 @@ final class LogitSearch {
     private int gradients;
     private double[] point;
     private double[] gradient;
+    private NoisySum last;
     private double[] lastStep;
 
     LogitSearch(Problem problem, int mostGradients, Gradients source) {
@@ -66,10 +75,13 @@ final class LogitSearch {
         return Cellwise.tabulate(size, size, (i, j) -> penalized.get(i, j) - (i == j ? ridge[i] : 0));
     }
 
-    /** The eigenvectors of the inverse Hessian, whose eigenvalues say how far a gradient's noise moves the result along each. */
-    Spectra.Eigen axes() {
-        return Spectra.eigen(Cellwise.tabulate(
-                size, size, (i, j) -> (inverse[i * size + j] + inverse[j * size + i]) / 2));
+    /** Of the error that the last gradient's noise has left in the coefficients. */
+    Matrix covariance() {
+        Matrix moves = Cellwise.tabulate(
+                size,
+                size,
+                (i, j) -> inverse[i * size + j] * Math.sqrt(last.variances().values()[j]));
+        return Products.times(moves, moves.transpose());
     }
 
     /** The one that ended the last descent. */
@@ -103,12 +115,13 @@ final class LogitSearch {
         double[] beforeTheNoise = inverse;
         while (true) {
             double[] step = scaled(times(inverse, gradient), -1);
+            double enough = last.variances().isZero() ? ENOUGH : ENOUGH_IF_JOINED;
             double length = norm(step) / Math.max(norm(point), 1);
             withoutGain = length < shortest ? 0 : withoutGain + 1;
             if (shortest >= NOISE_AT_MOST) {
                 beforeTheNoise = inverse.clone();
             }
-            if (length < ENOUGH) {
+            if (length < enough || last.meanSquareOf(gradient) < ONLY_NOISE) {
                 return end();
             }
             if (length < NOISE_AT_MOST && withoutGain >= STEPS_WITHOUT_GAIN) {
@@ -120,7 +133,10 @@ final class LogitSearch {
             step = scaled(step, 1 / Math.max(1, typicalChangeOfAScore(step)));
             point = plus(point, step);
             double[] after = gradientAt(point);
-            learn(step, plus(after, scaled(gradient, -1)));
+            double[] change = plus(after, scaled(gradient, -1));
+            if (last.meanSquareOf(change) > ABOVE_THE_NOISE) {
+                learn(step, change);
+            }
             gradient = after;
         }
     }
@@ -157,7 +173,8 @@ final class LogitSearch {
         if (gradients++ == mostGradients) {
             throw new NotConverged();
         }
-        double[] loss = source.at(at);
+        last = source.at(at);
+        double[] loss = last.cells().values();
         double[] penalized = new double[size];
         Arrays.setAll(penalized, i -> loss[i] + ridge[i] * at[i]);
         return penalized;

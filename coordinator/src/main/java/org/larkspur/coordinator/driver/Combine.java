@@ -49,8 +49,8 @@ final class Combine {
         Total repeated = sum.ofTermsThatMayRepeat(rows, cells.likelySizes(rows)).ofProducts();
         Total varied = sum.ofProducts();
         return Arrays.equals(repeated.magnitudes(), varied.magnitudes()) || !mayBeAGradient(partials.fragment())
-                ? new Combined.Summed(repeated)
-                : new Combined.Summed(varied, Optional.of(Matrix.row(repeated.magnitudes())));
+                ? new Combined.Summed(repeated, Optional.empty(), partials.variances())
+                : new Combined.Summed(varied, Optional.of(Matrix.row(repeated.magnitudes())), partials.variances());
     }
 
     private static Matrix common(Fragment.Groups asked, List<Matrix> parts) {

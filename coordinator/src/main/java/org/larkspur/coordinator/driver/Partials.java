@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Answer;
@@ -13,7 +14,9 @@ import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.sums.CellSum;
+import org.larkspur.coordinator.sums.NoisyCells;
 import org.larkspur.coordinator.sums.TableSum;
+import org.larkspur.kernels.dense.Cellwise;
 
 /** One answer from each of some sites to one fragment, all from one try of one step. */
 record Partials(Fragment fragment, List<SiteId> sites, List<Answer> answers) {
@@ -42,8 +45,19 @@ record Partials(Fragment fragment, List<SiteId> sites, List<Answer> answers) {
             return sum;
         }
         CellSum sum = new CellSum(fragment);
-        IntStream.range(0, sites.size()).forEach(i -> sum.add(sites.get(i), (Cells) answers.get(i)));
+        IntStream.range(0, sites.size())
+                .forEach(i -> sum.add(
+                        sites.get(i),
+                        answers.get(i) instanceof NoisyCells noisy ? noisy.cells() : (Cells) answers.get(i)));
         return sum;
+    }
+
+    /** Of the noise in their sum, if it is a joined one. */
+    Optional<Matrix> variances() {
+        return answers.stream()
+                .filter(NoisyCells.class::isInstance)
+                .map(answer -> ((NoisyCells) answer).variances())
+                .reduce((one, other) -> Cellwise.zip(BinaryOp.ADD, one, other));
     }
 
     TableSum tableSum() {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
@@ -15,6 +16,7 @@ import org.larkspur.algebra.id.JobId;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.masked.Dealer;
 import org.larkspur.coordinator.masked.Pairing;
+import org.larkspur.coordinator.sums.NoisyCells;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.ring.RingMatrix;
 import org.larkspur.kernels.ring.SharedSigmoid;
@@ -153,7 +155,7 @@ final class JoinedPair implements AutoCloseable {
     }
 
     /** The dealer's term is in the two shares already. */
-    private static Cells open(JoinedSum sum, Wire.Share lenders, Wire.Share partners) {
+    private static Answer open(JoinedSum sum, Wire.Share lenders, Wire.Share partners) {
         if (sum.harmonics() > 0) {
             return openWaves(sum.harmonics(), lenders, partners);
         }
@@ -163,12 +165,39 @@ final class JoinedPair implements AutoCloseable {
         int cols = columnsOf(stepOf(sum));
         RingMatrix total = cellsOf(lenders, rows * cols, own, cols);
         total.add(cellsOf(partners, rows * cols, theirs, cols));
-        return new Cells(Cellwise.tabulate(rows, cols, (row, col) -> {
-            int exponent = row < own ? lenders.getExponents(row) : partners.getExponents(row - own);
-            return Math.scalb(
-                    FixedPoint.decode(total.get(col * rows + row, 0), exponent, SharedSigmoid.BITS),
-                    lenders.getFactorExponents(col) + partners.getFactorExponents(col));
-        }));
+        IntUnaryOperator exponents = row -> row < own ? lenders.getExponents(row) : partners.getExponents(row - own);
+        IntUnaryOperator factors = col -> lenders.getFactorExponents(col) + partners.getFactorExponents(col);
+        if (lenders.getCoverBitsCount() != rows || partners.getCoverBitsCount() != rows) {
+            throw new IllegalArgumentException("a share that does not state its noise");
+        }
+        return new NoisyCells(
+                new Cells(Cellwise.tabulate(
+                        rows,
+                        cols,
+                        (row, col) -> Math.scalb(
+                                FixedPoint.decode(
+                                        total.get(col * rows + row, 0), exponents.applyAsInt(row), SharedSigmoid.BITS),
+                                factors.applyAsInt(col)))),
+                Cellwise.tabulate(
+                        rows,
+                        cols,
+                        (row, col) -> Math.scalb(
+                                varianceOf(
+                                        lenders.getCoverBits(row),
+                                        partners.getCoverBits(row),
+                                        exponents.applyAsInt(row)),
+                                2 * factors.applyAsInt(col))));
+    }
+
+    /** Of both sites' covers, and of all the rows' own errors, which grow with the column's norm. A column of zeros has neither. */
+    private static double varianceOf(int lendersBits, int partnersBits, int exponent) {
+        int lastPlace = -exponent - SharedSigmoid.BITS;
+        double ofRows = SharedSigmoid.TYPICAL_ERROR * FixedPoint.normAbove(exponent);
+        return lendersBits == 0 && partnersBits == 0
+                ? 0
+                : Math.scalb(1.0, 2 * (lendersBits + lastPlace))
+                        + Math.scalb(1.0, 2 * (partnersBits + lastPlace))
+                        + ofRows * ofRows;
     }
 
     private static Cells openWaves(int harmonics, Wire.Share lenders, Wire.Share partners) {

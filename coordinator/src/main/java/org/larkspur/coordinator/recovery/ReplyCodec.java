@@ -34,10 +34,11 @@ final class ReplyCodec {
         switch (reply) {
             case Combined.Exact(Reply.Value(Matrix cells, Optional<Matrix> _))
             when cells.values().length <= mostCells -> stored.setCells(Matrices.aggregate(cells));
-            case Combined.Summed(Total total, Optional<Matrix> ifRepeated)
+            case Combined.Summed(Total total, Optional<Matrix> ifRepeated, Optional<Matrix> variances)
             when total.magnitudes().length <= mostCells -> {
                 encode(total, stored);
                 ifRepeated.map(Matrices::aggregate).ifPresent(stored::setMagnitudesIfRepeated);
+                variances.map(Matrices::aggregate).ifPresent(stored::setVariances);
             }
             case Combined.Tabled table
             when table.total().magnitudes().length <= mostCellsOfATable ->
@@ -78,6 +79,9 @@ final class ReplyCodec {
                                 total,
                                 reply.hasMagnitudesIfRepeated()
                                         ? Optional.of(Matrices.decode(reply.getMagnitudesIfRepeated()))
+                                        : Optional.empty(),
+                                reply.hasVariances()
+                                        ? Optional.of(Matrices.decode(reply.getVariances()))
                                         : Optional.empty()));
     }
 

@@ -200,7 +200,6 @@ class JoinedLogitTest {
 
     /** The count of sums seeds the noise. Here it makes the mirrored cells agree by chance. */
     @Test
-    @KnownIssue(value = "J11: a long-tailed column's standard error is returned, and wrong", symptom = "true error")
     void alsoWhereTheirMirroredCellsShowLittleNoise() throws InterruptedException {
         MemoryConsortium book = bookWithOutliers();
         book.joinedSums = 27_700;
@@ -222,7 +221,6 @@ class JoinedLogitTest {
 
     /** The count of sums seeds the noise. Here it makes both descents end at nearly the same wrong point. */
     @Test
-    @KnownIssue(value = "J12: two descents agree by chance", symptom = "true error")
     void aFitOnNearCopiesIsRightOrRefused() throws InterruptedException {
         Random draws = new Random(1);
         Matrix own = table(1, (_, _) -> draws.nextGaussian());
@@ -234,6 +232,46 @@ class JoinedLogitTest {
         book.joinedSums = 383_912;
 
         assertRightOrRefused(book, "[B, left, gradients] = fitLogit(W, y)");
+    }
+
+    /** The noise is known, so the last steps and the gap between two descents count only as far as it cannot explain them. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20})
+    void aWeakSlopeOnAPlainColumnIsVouchedFor(int seed) throws InterruptedException {
+        Random draws = new Random(seed);
+        Matrix score = table(1, (_, _) -> 680 + 50 * draws.nextGaussian());
+        Matrix rate = table(1, (_, _) -> 12 + 3 * draws.nextGaussian());
+        MemoryConsortium book = new MemoryConsortium()
+                .atLenders("X", rate)
+                .atLenders(
+                        "y",
+                        table(
+                                1,
+                                (row, _) -> (rate.get(row, 0) - 12) / 10
+                                                        - (score.get(row, 0) - 680) / 50
+                                                        + 2 * draws.nextGaussian()
+                                                > 3
+                                        ? 1
+                                        : 0))
+                .atPartner("Z", score)
+                .optingIn(DEALER);
+        book.coversByPeak = true;
+        book.noise = 0x1p-35;
+        book.joinedSums = 1000 * seed;
+        Scripts fits = new Scripts(book, "W = cbind(read('X'), read('Z')); y = read('y')\n");
+        String fit = "[B, left, gradients] = fitLogit(W, y); B = B[1:2, ]";
+
+        JobResult.Output found = fits.result(fit, Scripts.STEPPED).outputs().getFirst();
+
+        assertThat(RelativeError.of(fits.pooled(fit), found.value())).isLessThan(found.estimatedError());
+    }
+
+    @Test
+    void noiseThatNoSiteHasStatedStillShows() {
+        consortium.noise = 2e-8;
+        consortium.shareOfNoiseStated = 1e-3;
+
+        scripts.assertFails("[B, left, gradients] = fitLogit(W, y)", ErrorCode.NUMERICALLY_UNSTABLE);
     }
 
     private static void assertRightOrRefused(MemoryConsortium book, String fit) throws InterruptedException {

@@ -44,6 +44,7 @@ import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.coordinator.federation.Consortium;
 import org.larkspur.coordinator.federation.Federation;
 import org.larkspur.coordinator.federation.Resumption;
+import org.larkspur.coordinator.sums.NoisyCells;
 import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.ranges.CellWidths;
 import org.larkspur.kernels.ranges.RangedMatrix;
@@ -67,6 +68,7 @@ final class MemoryConsortium implements Consortium {
     boolean admitsRangeChecks = true;
     SiteRates rates = SiteRates.ASSUMED;
     double noise = 1e-10;
+    double shareOfNoiseStated = 1;
     boolean coversByPeak;
     int roundTrips;
     int rangeChecks;
@@ -324,10 +326,15 @@ final class MemoryConsortium implements Consortium {
                 (row, col) -> coversByPeak ? noise * peaks[row] * (first < 0 ? 1 : peaks[first + col]) : noise;
         return refuses.test(gradient)
                 ? Refusal.UNCERTIFIED_SUM
-                : new Cells(Cellwise.tabulate(
-                        sums.rows(),
-                        sums.cols(),
-                        (row, col) -> sums.get(row, col) + deviation.at(row, col) * cover.nextGaussian()));
+                : new NoisyCells(
+                        new Cells(Cellwise.tabulate(
+                                sums.rows(),
+                                sums.cols(),
+                                (row, col) -> sums.get(row, col) + deviation.at(row, col) * cover.nextGaussian())),
+                        Cellwise.tabulate(
+                                sums.rows(),
+                                sums.cols(),
+                                (row, col) -> Math.pow(shareOfNoiseStated * deviation.at(row, col), 2)));
     }
 
     private double[] peaksOf(Fragment sum) {

@@ -147,12 +147,17 @@ public final class JoinedGate {
         cells.add(Cover.draw(Collections.nCopies(pass.columns(), table.coverBits).stream()
                 .flatMap(List::stream)
                 .toList()));
-        Wire.Share.Builder share = Wire.Share.newBuilder().setCells(ByteString.copyFrom(cells.toBytes()));
+        Wire.Share.Builder share = Wire.Share.newBuilder()
+                .setCells(ByteString.copyFrom(cells.toBytes()))
+                .addAllCoverBits(table.coverBits);
         table.columns.forEach(column -> share.addExponents(column.exponent()));
         int first = pass.firstColumnAt(PassShape.Side.of(peer.calls()));
         IntStream.range(0, pass.columns())
                 .forEach(col -> share.addFactorExponents(table.exponentOfFactors(first < 0 ? -1 : first + col)));
-        return new AdditiveShare(share.build(), cells.rows() + (long) table.columns.size() + pass.columns(), minRows());
+        return new AdditiveShare(
+                share.build(),
+                cells.rows() + (long) table.columns.size() + pass.columns() + table.coverBits.size(),
+                minRows());
     }
 
     /** The same for the {@link ScoreWaves} of the gradient's score. They leave only if the site's own gradient could. */

@@ -21,6 +21,9 @@ public final class SharedSigmoid {
 
     public static final int POINTS = 9;
 
+    /** The root mean square of a row's error is below this, whatever its score. */
+    public static final double TYPICAL_ERROR = 1e-12;
+
     /** The bytes of a cell of the first message, and of the other two. */
     public static final int SCORE_BYTES = 8;
 

@@ -26,6 +26,11 @@ public final class FixedPoint {
         return Math.abs(exponent) <= MOST_EXPONENT ? OptionalInt.of(exponent) : OptionalInt.empty();
     }
 
+    /** The power of two above the norm of a column that has this scale. */
+    public static double normAbove(int exponent) {
+        return Math.scalb(1.0, NORM_BITS - exponent);
+    }
+
     /**
      * A column's part in the likely size of a product's cells, of which a rounding error is one unit in the last place.
      * Terms of random signs add up to the two norms over the root of the rows. Rounding to fixed point does not shrink
