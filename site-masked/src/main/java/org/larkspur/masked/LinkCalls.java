@@ -240,7 +240,7 @@ final class LinkCalls implements AutoCloseable {
                     session,
                     sharing == Sharing.OPEN
                             ? borrowers
-                            : new PrivateMatch(session, folder, here.throttle())
+                            : new PrivateMatch(session, folder, here.throttle(), linking.pseudonymsFor(partner))
                                     .knownAmong(borrowers, ofSecret, version),
                     progress.getRows());
         }
