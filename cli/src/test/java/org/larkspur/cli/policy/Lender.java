@@ -118,9 +118,10 @@ final class Lender implements AutoCloseable {
         }
     }
 
-    void declareFills(String entries) throws IOException {
+    void declareFills(String entries, SortedMap<Long, Loan> next) throws IOException {
         fills = entries;
-        store.publishAndReport(export(book), DroppedRows.ALLOW);
+        store.publishAndReport(export(next), DroppedRows.ALLOW);
+        book = next;
     }
 
     List<Answer> answer(List<Fragment> fragments, JobScript script, String call) {

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.Sha256;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
@@ -212,13 +213,67 @@ class LibraryBinsTest {
     @Test
     void theSchemaGivesThemOne() throws IOException {
         lacksDebt = row -> row == 1;
-        open("north", 3000).declareFills("\"debt\": 750");
+        Lender north = open("north", 3000);
+        north.declareFills("\"debt\": 750", withLoans(north.book(), 1000));
         Lender south = open("south", 1000);
-        assertThatThrownBy(() -> south.declareFills("\"home\": 2")).hasMessageContaining("'home' under 'fills'");
-        south.declareFills("\"debt\": 750");
+        assertThatThrownBy(() -> south.declareFills("\"home\": 2", south.book()))
+                .hasMessageContaining("'home' under 'fills'");
+        south.declareFills("\"debt\": 750", withLoans(south.book(), 1000));
 
         assertThat(fill(Map.of(), lenders)).isEqualTo(750);
         assertThat(fill(Map.of("where", "months >= 36"), List.of(south))).isEqualTo(750);
+    }
+
+    @Test
+    void anotherFillIsNotServedOnTheSameRows() throws IOException {
+        lacksDebt = row -> row == 1;
+        Lender south = open("south", 1000);
+
+        assertThatThrownBy(() -> south.declareFills("\"debt\": 750", south.book()))
+                .hasMessageContaining("another fill of 'debt'");
+        assertThat(fill(Map.of(), lenders)).isEqualTo(500);
+    }
+
+    /** The short loans' sums would differ from the last version's by just the gap. */
+    @Test
+    void norInASegmentThatHasNoNewRows() throws IOException {
+        lacksDebt = row -> row == 0;
+        Lender south = open("south", 1000);
+        months = _ -> 60;
+        south.declareFills("\"debt\": 750", withLoans(south.book(), 1000));
+
+        assertThat(fill(Map.of(), lenders)).isEqualTo(750);
+        assertThatThrownBy(() -> fill(Map.of("where", "months < 36"), lenders)).hasMessageContaining("refused");
+    }
+
+    @Test
+    void theSiteItselfTakesNoOtherFillOfAFewGaps() throws IOException {
+        lacksDebt = row -> row == 1;
+        Lender south = open("south", 1000);
+
+        assertThat(incomeIn(debtFilledWith(500), south)).isInstanceOf(Cells.class);
+        assertThat(incomeIn(debtFilledWith(498.7), south)).isEqualTo(Refusal.CLOSE_BINS);
+    }
+
+    @Test
+    void norAModelsBinsThatLeaveThemOutOfTheTopOne() throws IOException {
+        lacksDebt = row -> row == 1;
+        Lender south = open("south", 1000);
+        RowExpr top = test(LOANS.select(1), BinaryOp.GREATER, 500);
+        RowExpr withGaps = top.zip(BinaryOp.OR, LOANS.select(1).map(UnaryOp.IS_NAN));
+
+        assertThat(incomeIn(withGaps.times(Matrix.scalar(0.3)), south)).isInstanceOf(Cells.class);
+        assertThat(incomeIn(top.times(Matrix.scalar(0.3)), south)).isEqualTo(Refusal.CLOSE_BINS);
+    }
+
+    @Test
+    void norAClipThatIsConstantInEachBinAboveTheFill() throws IOException {
+        lacksDebt = row -> row == 1;
+        wholeDebt = row -> 18 + row % 52;
+        Lender north = open("north", 5200);
+
+        assertThat(incomeIn(test(debtFilledWith(50), BinaryOp.MAX, 25), north)).isInstanceOf(Cells.class);
+        assertThat(incomeIn(test(debtFilledWith(50), BinaryOp.MIN, 63), north)).isEqualTo(Refusal.CLOSE_BINS);
     }
 
     /** Each of the north's values is common, and none of the south's. */
@@ -234,10 +289,11 @@ class LibraryBinsTest {
     }
 
     /** The sums by bin, weighed by their values, are a sum of the column in which the gaps have the top bin's value. */
-    @Test
-    void aFitDiffersFromTheSumsByBinInMoreThanTheGaps() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFitDiffersFromTheSumsByBinInMoreThanTheGaps(boolean hasTailToClip) throws IOException {
         lacksDebt = row -> row == 1;
-        wholeDebt = row -> 18 + row % 52;
+        wholeDebt = row -> hasTailToClip && row % 52 == 0 ? row % 17 : 18 + row % 52;
         Lender north = open("north", 5200);
 
         Consortium.run("means", Map.of("data", "loans", "columns", "income", "by", "debt", "bins", 1000L), lenders);
@@ -326,6 +382,10 @@ class LibraryBinsTest {
         JobScript means =
                 JobScript.of(Sha256.hex(Procedures.TEXTS.get("means")), Map.of("data", "loans", "columns", "loans"));
         return lender.answer(List.of(sum), means, "a forged step").getFirst();
+    }
+
+    private static RowExpr debtFilledWith(double fill) {
+        return LOANS.select(1).map(UnaryOp.IS_NAN).choose(RowExpr.constant(fill), LOANS.select(1));
     }
 
     private static RowExpr test(RowExpr column, BinaryOp comparison, double value) {

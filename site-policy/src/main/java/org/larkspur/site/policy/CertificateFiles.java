@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class CertificateFiles {
     private static final Logger LOG = LoggerFactory.getLogger(CertificateFiles.class);
     /** Raise it when the rules of certification change. */
-    private static final int RULES = 4;
+    private static final int RULES = 5;
 
     private static final ObjectMapper JSON = JsonMapper.builder()
             .visibility(PropertyAccessor.IS_GETTER, JsonAutoDetect.Visibility.NONE)

@@ -230,9 +230,10 @@ final class Certification {
                 .sorted(Comparator.comparingInt(code -> leader[code]))
                 .mapToInt(code -> code)
                 .toArray();
-        // The cuts of one binary tree of the codes come in the same order at every site.
+        // The cuts of one binary tree of the codes come in the same order at every site. The first parts the gaps from
+        // the rest.
         IntUnaryOperator height = at -> leader[order[at]] == codes.gaps()
-                ? 0
+                ? Integer.MAX_VALUE
                 : Integer.highestOneBit((leader[order[at - 1]] - codes.first()) ^ (leader[order[at]] - codes.first()));
         List<Cut> candidates = IntStream.range(1, order.length)
                 .filter(at -> leader[order[at - 1]] != leader[order[at]])

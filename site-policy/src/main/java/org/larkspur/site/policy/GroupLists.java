@@ -1,7 +1,6 @@
 package org.larkspur.site.policy;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -26,7 +25,6 @@ import org.larkspur.algebra.groups.GroupList;
 import org.larkspur.algebra.groups.GroupPiece;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.policy.PartJudge.Purpose;
-import org.larkspur.site.store.Snapshot;
 
 /** Answers {@link Fragment.Groups} from the certified groups. Under approvals it first joins those that a sum would be refused for. */
 final class GroupLists {
@@ -56,11 +54,9 @@ final class GroupLists {
     private final CheckedRows site;
     private final PartJudge judge;
     private final OutcomeCounts outcomes;
-    private final Fills fills;
     private final boolean isGuarded;
 
-    GroupLists(CheckedRows site, PartJudge judge, OutcomeCounts outcomes, Fills fills, boolean isGuarded) {
-        this.fills = fills;
+    GroupLists(CheckedRows site, PartJudge judge, OutcomeCounts outcomes, boolean isGuarded) {
         this.site = site;
         this.judge = judge;
         this.outcomes = outcomes;
@@ -120,8 +116,9 @@ final class GroupLists {
             CertifiedGroups own = certified.get(col);
             List<CertifiedGroup> groups = lists.get(col).groups;
             Gaps gaps = fewGaps.contains(col) ? Gaps.FEW : own.gaps();
-            double fill = gaps == Gaps.FEW ? fillOf(subjects.get(col), own) : Double.NaN;
-            if (isGuarded && gaps == Gaps.FEW && !lists.get(col).areLevels() && showsGaps(groups, fill)) {
+            double fill =
+                    gaps == Gaps.FEW ? judge.gaps().fillOf(subjects.get(col).variable(), own) : Double.NaN;
+            if (isGuarded && gaps == Gaps.FEW && !lists.get(col).areLevels() && FewGaps.showsGapsAtTop(groups, fill)) {
                 joinWhere(groups, at -> at == groups.size() - 1, false);
             }
             groups.forEach(group -> rows.add(group.rows()));
@@ -154,24 +151,6 @@ final class GroupLists {
                 list.groups.set(at, list.groups.get(at).joinedWith(list.groups.remove(at + 1), list.areLevels()));
             }
         }
-    }
-
-    private double fillOf(GroupedVariable subject, CertifiedGroups certified) {
-        Snapshot snapshot = site.snapshot();
-        return StoredColumn.of(subject.variable())
-                .map(column -> fills.of(snapshot.version(), column.dataset())
-                        .get(column.declarationIn(snapshot).name()))
-                .orElse(certified.fill());
-    }
-
-    /**
-     * Bins of one value each give any sum of the column as if its gaps had the highest, whose bin they share. A fit with another fill
-     * differs from that by the gaps alone.
-     */
-    private static boolean showsGaps(List<CertifiedGroup> bins, double fill) {
-        double[] modes =
-                bins.stream().mapToDouble(bin -> bin.pieces().getFirst().mode()).toArray();
-        return modes.length > 1 && Arrays.stream(modes).noneMatch(Double::isNaN) && modes[modes.length - 1] != fill;
     }
 
     private GroupedVariable subjectOf(RecipeColumn column, Fragment.Groups asked) {

@@ -97,6 +97,7 @@ final class PartJudge {
         }
     }
 
+    private final FewGaps gaps;
     private final CheckedRows site;
     private final Snapshot snapshot;
     private final Workspace workspace;
@@ -105,13 +106,18 @@ final class PartJudge {
     private final ThinSets thinSets;
     private final Set<String> places = new TreeSet<>();
 
-    PartJudge(CheckedRows site) {
+    PartJudge(CheckedRows site, FewGaps gaps) {
+        this.gaps = gaps;
         this.site = site;
         this.snapshot = site.snapshot();
         this.workspace = site.workspace();
         this.columns = site.columns();
         this.grouping = new GroupingTests(site.screen().splits().orElseGet(Splits::new), snapshot);
         this.thinSets = new ThinSets(workspace, this::thinAmong);
+    }
+
+    FewGaps gaps() {
+        return gaps;
     }
 
     /** Those to each fragment. They mean nothing if some groups turn out to be still missing from the {@link Certificates}. */
@@ -127,6 +133,7 @@ final class PartJudge {
         check(open, this::needsDistinctColumns);
         open.removeIf(sum -> GateProbe.reachOf(sum.fragment).equals(Optional.of(GateProbe.Reach.SITE)));
         check(open, this::needsCertifiedGroups);
+        check(open, this::needsGapsHidden);
         if (site.certificates().missing().isEmpty()) {
             // It may need more groups or memory, and all would then begin again. So it runs before the sets are read,
             // and objects after.
@@ -192,6 +199,14 @@ final class PartJudge {
                 lookUp(splits, site.subjectOf(variable, codes, division, CountedClasses.NONE), sum);
             });
         }
+    }
+
+    private void needsGapsHidden(Sum sum) {
+        site.screen()
+                .splits()
+                .filter(_ -> !(sum.fragment instanceof Fragment.Extremes))
+                .ifPresent(splits -> gaps.exposedBy(sum.fragment, sum.roots(), sum.division, splits)
+                        .forEach(column -> sum.objections.add(new Objection(Refusal.CLOSE_BINS, Optional.of(column)))));
     }
 
     /** A model from another version may have edges that this one's rows did not suggest. */

@@ -62,10 +62,14 @@ final class Splits {
         return isNamed(variable) && !bases.containsKey(variable);
     }
 
+    boolean isListed(RecipeColumn step) {
+        return !listed.isEmpty() && listed.contains(step.recipe());
+    }
+
     List<Split> beneath(List<RecipeColumn> roots, Snapshot snapshot) {
         List<Split> found = new ArrayList<>();
         var _ = RecipeColumn.beneath(roots, step -> {
-            if (!listed.isEmpty() && listed.contains(step.recipe())) {
+            if (isListed(step)) {
                 return true;
             }
             Optional<Split> split = levelsOf(step, snapshot).or(() -> edgeOf(step));
@@ -107,7 +111,7 @@ final class Splits {
                 : Optional.empty();
     }
 
-    private static boolean isClip(RecipeColumn step) {
+    static boolean isClip(RecipeColumn step) {
         return step.is(BinaryOp.MIN) || step.is(BinaryOp.MAX);
     }
 

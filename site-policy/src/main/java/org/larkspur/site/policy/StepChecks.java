@@ -188,9 +188,9 @@ final class StepChecks {
         if (rarity.isPresent()) {
             return refusingAll(open, rarity.get().refusal());
         }
-        PartJudge judge = new PartJudge(site);
+        PartJudge judge = new PartJudge(site, new FewGaps(site, fills));
         OutcomeCounts outcomes = new OutcomeCounts(site);
-        GroupLists lists = new GroupLists(site, judge, outcomes, fills, isGuarded);
+        GroupLists lists = new GroupLists(site, judge, outcomes, isGuarded);
         Map<Integer, Ruling> found = new HashMap<>();
         SortedMap<Integer, Fragment> sums = new TreeMap<>();
         open.forEach((i, fragment) -> {

@@ -497,6 +497,7 @@ final class BookChange {
                 before,
                 new Turnover(
                         before,
+                        site.fills().changedSince(partsIn(from), groups.book()),
                         historyIn(from, view),
                         isServedIn(from),
                         site.side().lastMaturedIn(partsIn(from).getFirst().coverOf(view)),

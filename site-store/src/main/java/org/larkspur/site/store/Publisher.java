@@ -57,8 +57,14 @@ record Publisher(
         known.addAll(archive.history());
         delivered.forEach(part -> parts.put(part.dataset(), part.namedAsIn(known)));
         Publication next = new UnitsRule(settings, directory).versionOf(parts.values(), missed);
-        ServingRule rule =
-                new ServingRule(settings, directory, restorer, new SideTables(directory, importer), versions, known);
+        ServingRule rule = new ServingRule(
+                settings,
+                directory,
+                restorer,
+                new SideTables(directory, importer),
+                new FillRule(archive, directory, next),
+                versions,
+                known);
         boolean mayWait = settings.needsApprovals().getAsBoolean() && !rule.isPartner(next);
         Optional<String> tooFew = last.isEmpty() || erases
                 ? Optional.empty()

@@ -25,6 +25,7 @@ record ServingRule(
         TableDirectory directory,
         TableRestorer restorer,
         SideTables side,
+        FillRule fills,
         Versions versions,
         List<Part> known) {
     /** What happens to a version that lacks cover. */
@@ -59,6 +60,12 @@ record ServingRule(
             List<DatasetName> datasets = parts.stream().map(Part::dataset).toList();
             BookTable after = BookTable.of(datasets, next, directory).orElseThrow();
             BookTable before = BookTable.of(datasets, last(), directory).orElseThrow();
+            if (otherwise != Otherwise.SERVES && settings.needsApprovals().getAsBoolean()) {
+                for (Part old :
+                        parts.stream().flatMap(part -> knownAs(part).stream()).toList()) {
+                    fills.check(old);
+                }
+            }
             Optional<String> narrow = tooFewForColumns(parts.getFirst(), next);
             boolean isSame = parts.stream()
                     .allMatch(part -> part.table().equals(servedAs(part).table()));

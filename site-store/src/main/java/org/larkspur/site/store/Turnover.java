@@ -36,6 +36,7 @@ final class Turnover {
     }
 
     private final BookTable before;
+    private final BitSet refilled;
     private final BookTable after;
     private final BookGroups groups;
     private final LongPredicate hadMatured;
@@ -63,12 +64,14 @@ final class Turnover {
     private long comeRows;
 
     /**
+     * @param refilled the fields whose gaps have changed, since they take another fill
      * @param earlier the history of the earlier version
      * @param wasServed if not, the rows that were new in it are new still
      * @param hadMatured of the keys whose flags changed with the earlier version. To change again may be to change back
      */
     Turnover(
             BookTable before,
+            BitSet refilled,
             RowHistory earlier,
             boolean wasServed,
             LongPredicate hadMatured,
@@ -76,6 +79,7 @@ final class Turnover {
             int threshold)
             throws IOException {
         this.before = before;
+        this.refilled = refilled;
         this.after = groups.book();
         this.groups = groups;
         this.hadMatured = hadMatured;
@@ -85,7 +89,7 @@ final class Turnover {
         this.cells = new double[common.length];
         this.hasOnlyFlags =
                 IntStream.of(common).allMatch(field -> groups.flags().stream().anyMatch(flag -> flag.field() == field));
-        this.isPrefix = wasServed && after.beginsWith(before);
+        this.isPrefix = wasServed && refilled.isEmpty() && after.beginsWith(before);
         this.lookalikes = new Lookalikes(after, isPrefix || after.isRange() ? new int[0] : common);
         this.arrived = new RowSample(groups, threshold);
         this.left = new RowSample(groups, threshold);
@@ -177,7 +181,9 @@ final class Turnover {
         }
         int differing = 0;
         for (int field : common) {
-            differing += Double.compare(old.cell(field), fresh.cell(field)) == 0 ? 0 : 1;
+            double cell = fresh.cell(field);
+            differing +=
+                    Double.compare(old.cell(field), cell) != 0 || (Double.isNaN(cell) && refilled.get(field)) ? 1 : 0;
         }
         return differing;
     }
