@@ -30,7 +30,7 @@ final class BookTable {
     /** By a later version's fields. */
     private final Map<Field, Spelling> spellings;
 
-    private BookTable(List<DatasetName> datasets, List<SegmentedTable> tables, Map<Field, Spelling> spellings) {
+    BookTable(List<DatasetName> datasets, List<SegmentedTable> tables, Map<Field, Spelling> spellings) {
         this.spellings = spellings;
         this.datasets = datasets;
         this.tables = tables;

@@ -23,7 +23,8 @@ record Publisher(
         TableDirectory directory,
         VersionArchive archive,
         TableRestorer restorer,
-        TableImporter importer) {
+        TableImporter importer,
+ LendersTerms terms) {
     /**
      * A version that is stored as soon as the list of versions names it.
      *
@@ -70,10 +71,10 @@ record Publisher(
         Publication next = rows.afterErasures(erasure.isAny() ? Math.max(made + 1, seen) : made);
 
         ServingRule rule =
-                new ServingRule(settings, directory, restorer, new SideTables(directory, importer), versions, known);
+                new ServingRule(settings, directory, restorer, new SideTables(directory, importer), new FillRule(archive, directory, next), terms, versions, known);
         Optional<String> tooFew = last.isEmpty()
                 ? Optional.empty()
-                : new VersionRule(archive, directory, restorer, settings).objectionTo(last.get(), next, erasure);
+                : new VersionRule(archive, directory, restorer, settings, terms).objectionTo(last.get(), next, erasure);
         requireNo(tooFew.filter(_ -> !rule.mayWait(next)));
         new CopyRule(settings, directory).check(last, next);
         new CatalogLimit(settings.site(), directory).check(next);

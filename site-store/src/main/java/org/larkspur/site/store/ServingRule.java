@@ -25,6 +25,7 @@ record ServingRule(
         TableDirectory directory,
         TableRestorer restorer,
         SideTables side,
+        FillRule fills,
         Versions versions,
         List<Part> known) {
     /** @param lack if there is one, the version must wait, and nothing is recorded of it */
@@ -55,6 +56,12 @@ record ServingRule(
             Erasure own = erasure.in(parts);
             BookTable after = BookTable.of(datasets, next, directory).orElseThrow();
             BookTable before = BookTable.of(datasets, last(), directory).orElseThrow();
+            if (!wasServed && settings.needsApprovals().getAsBoolean()) {
+                for (Part old :
+                        parts.stream().flatMap(part -> knownAs(part).stream()).toList()) {
+                    fills.check(old);
+                }
+            }
             Optional<String> narrow = tooFewForColumns(parts.getFirst(), next);
             boolean isSame = parts.stream()
                     .allMatch(part -> part.table().equals(servedAs(part).table()));
