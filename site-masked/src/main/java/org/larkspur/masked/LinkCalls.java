@@ -21,6 +21,7 @@ import org.larkspur.protocol.LinkWire;
 import org.larkspur.protocol.PeerWire;
 import org.larkspur.site.boundary.Release;
 import org.larkspur.site.gateway.MaskedExchange;
+import org.larkspur.site.policy.Approvals;
 import org.larkspur.site.policy.LenderCount;
 import org.larkspur.site.policy.Sharing;
 import org.larkspur.site.policy.SitePolicy;
@@ -153,7 +154,8 @@ final class LinkCalls implements AutoCloseable {
                                     .setVersion(served.getLast())
                                     .addAllEarlier(served.subList(0, served.size() - 1))
                                     .setIsPrivate(sharing == Sharing.PRIVATE)
-                                    .setTerms(termsOfRanges(terms.policy)))
+                                    .setTerms(termsOfRanges(
+                                            terms.policy, site.policy().approvals())))
                             .build());
             LinkWire.Wants wants = session.hear(LinkWire.Wants.getDefaultInstance());
             for (LinkWire.Wants.Want want : wants.getWantsList()) {
@@ -179,10 +181,13 @@ final class LinkCalls implements AutoCloseable {
         }
     }
 
-    private static LinkWire.Terms termsOfRanges(SitePolicy policy) {
+    private static LinkWire.Terms termsOfRanges(SitePolicy policy, Approvals approvals) {
         return LinkWire.Terms.newBuilder()
                 .addAllAnalysts(new TreeSet<>(policy.analysts()))
                 .addAllDatasets(new TreeSet<>(policy.datasets()))
+                .setThreshold(policy.threshold())
+                .setNeedsApprovals(policy.needsApprovals())
+                .addAllScripts(approvals.names())
                 .setLeastLenders(policy.leastLenders())
                 .setMayBeSingledOut(new LenderCount(1, 1).satisfies(policy))
                 .build();

@@ -88,7 +88,7 @@ final class LinkHost implements AutoCloseable {
                         return;
                     }
                     if (line.equals(lender.latest) && !policy.follows().isEmpty()) {
-                        linking.terms().adopt(line.peer(), offer.getTerms());
+                        linking.adopt(line.peer(), offer.getTerms());
                     }
                     LenderVersions versions = versionsIn(offer);
                     boolean isAsBefore = lender.judgedUnder.equals(Optional.of(policy));

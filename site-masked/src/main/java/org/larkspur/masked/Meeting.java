@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -181,7 +182,14 @@ final class Meeting {
     /** Only the lender brings batches, since the partner's rows with those keys are as new. */
     RowParts parts() {
         SitePolicy policy = here.site().policy().current();
-        return policy.needsApprovals()
+        boolean isGuarded = policy.needsApprovals()
+                || here.site()
+                        .store()
+                        .linking()
+                        .terms()
+                        .needApprovalsFor(
+                                snapshot, Set.of(assignment.side().cohort().base()));
+        return isGuarded
                 ? new RowParts(
                         PartRule.partOfEachRow(assignment.side().cohort(), policy, snapshot),
                         assignment.calls() ? base().history().batches() : List.of(),

@@ -35,7 +35,8 @@ final class PeerConnector implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeerConnector.class);
     private static final int CONNECT_TIMEOUT_MILLIS = 15_000;
     private static final int MOST_HANDSHAKES = 128;
-    private static final int MOST_OPT_IN_BYTES = 4096;
+    /** A lender's offer names each script that it has approved. */
+    private static final int MOST_OPT_IN_BYTES = 1 << 18;
 
     /** A connection, and what the caller said first. */
     record Call(PeerConnection connection, PeerWire.OptIn optIn) {}

@@ -153,7 +153,7 @@ final class Party implements AutoCloseable {
             store.linking()
                     .link(
                             DATA,
-                            new People.Lent(lender.id, DATA, lender.version(), keys, "", ""),
+                            new People.Lent(lender.id, DATA, lender.version(), keys, ""),
                             lender.store.linking().borrowersOf(lent, DATA),
                             LenderVersions.only(lender.version()));
         }

@@ -120,7 +120,7 @@ public enum Refusal implements Answer {
             "The two sites link by themselves once both are up. Try again shortly, or leave the lender out of the job."),
     RANGE_NOT_ADMITTED(
             ErrorCode.POLICY_DENIED,
-            "a lender whose borrowers are in this linked dataset does not admit this analyst, or its own dataset",
+            "a lender whose borrowers are in this linked dataset does not admit this analyst, this script, or its own dataset",
             "Ask that lender's owner for access, or leave the lender out of the job."),
     FEW_RANGES(
             ErrorCode.POLICY_DENIED,

@@ -38,13 +38,15 @@ final class LinkWait {
 
     /** Before the attempt pins. A partner that is silent is waited for as any site is, and its ranges are checked afterwards. */
     void awaitLinks() throws InterruptedException {
-        hub.awaitSites(trips, () -> missing(Map.of())
-                .filter(link -> link.stage() == LinkState.Stage.PENDING)
-                .filter(link -> hub.member(link.partner()).absence().isEmpty())
-                .map(link -> {
-                    requirePatience(failureOf(link));
-                    return hub.member(link.partner());
-                }));
+        hub.awaitSites(
+                trips,
+                () -> missing(Map.of())
+                        .filter(link -> link.stage() == LinkState.Stage.PENDING)
+                        .filter(link -> hub.member(link.partner()).absence().isEmpty())
+                        .map(link -> {
+                            requirePatience(failureOf(link));
+                            return hub.member(link.partner());
+                        }));
         awaited = announcedVersions();
     }
 

@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Holding;
-import org.larkspur.algebra.catalog.RowAlignment;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
@@ -192,8 +191,8 @@ final class Pinning {
     }
 
     /** A site that has opened the attempt gives the same answer again. */
-    private SortedMap<SiteId, SiteReply.Outcome> ask(Set<SiteId> sites, Wire.Open open, Map<SiteId, DataVersion> resumed)
-            throws InterruptedException {
+    private SortedMap<SiteId, SiteReply.Outcome> ask(
+            Set<SiteId> sites, Wire.Open open, Map<SiteId, DataVersion> resumed) throws InterruptedException {
         while (true) {
             SortedMap<SiteId, SiteReply.Outcome> outcomes = trips.make(
                             sites, (site, stamp, _, _) -> message(open, site, stamp, resumed.get(site)))
@@ -202,7 +201,9 @@ final class Pinning {
                     .filter(site -> outcomes.get(site) instanceof SiteReply.Refused)
                     .toList();
             if (refusing.isEmpty()
-                    || !refusing.stream().map(outcomes::get).allMatch(new SiteReply.Refused(Refusal.LINK_PENDING)::equals)) {
+                    || !refusing.stream()
+                            .map(outcomes::get)
+                            .allMatch(new SiteReply.Refused(Refusal.LINK_PENDING)::equals)) {
                 return outcomes;
             }
             links.pauseFor(refusing.getFirst());

@@ -1,6 +1,6 @@
 package org.larkspur.coordinator.federation;
 
-import java.util.List;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -46,7 +46,7 @@ final class RowBasis {
      * @throws PinnedVersionLost if a site has erased rows since
      * @throws org.larkspur.algebra.LarkspurException if a lender no longer shares its borrowers with the partner
      */
-    void require(List<Member> members) {
+    void require(Collection<Member> members) {
         for (Member member : members) {
             member.announcement().ifPresent(now -> require(member.site(), now));
         }
@@ -54,7 +54,8 @@ final class RowBasis {
 
     private void require(SiteId site, Announcement now) {
         long erasures = now.version().erasures();
-        if (erasures > 0 && versionAt(site).filter(own -> own.erasures() < erasures).isPresent()) {
+        if (erasures > 0
+                && versionAt(site).filter(own -> own.erasures() < erasures).isPresent()) {
             throw new PinnedVersionLost(site);
         }
         for (Range range : ranges.getOrDefault(site, Set.of())) {

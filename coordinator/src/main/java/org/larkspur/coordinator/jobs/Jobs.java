@@ -1,7 +1,5 @@
 package org.larkspur.coordinator.jobs;
 
-import org.larkspur.planner.cost.Estimate;
-import org.larkspur.algebra.fragment.Refusal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +17,7 @@ import org.larkspur.algebra.Repeat;
 import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
@@ -34,6 +33,7 @@ import org.larkspur.coordinator.ledger.Ledger;
 import org.larkspur.coordinator.ledger.NotLeading;
 import org.larkspur.coordinator.ledger.ReplicaStatus;
 import org.larkspur.planner.Explanation;
+import org.larkspur.planner.cost.Estimate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -158,12 +158,15 @@ public final class Jobs implements Leadership, AutoCloseable {
         try {
             plan = explain(request);
         } catch (LarkspurException refusal) {
-            if (refusal.refusal().filter(why -> why.rule().equals(Refusal.LINK_PENDING.name())).isEmpty()) {
+            if (refusal.refusal()
+                    .filter(why -> why.rule().equals(Refusal.LINK_PENDING.name()))
+                    .isEmpty()) {
                 throw refusal;
             }
             String note = "The job was accepted while a link was being made, and is planned once it has been.";
             return new Planned(
-                    JobDocuments.encodePlan(new Explanation(Estimate.ZERO, List.of(), List.of(), List.of(), note, false)),
+                    JobDocuments.encodePlan(
+                            new Explanation(Estimate.ZERO, List.of(), List.of(), List.of(), note, false)),
                     false);
         }
         return new Planned(

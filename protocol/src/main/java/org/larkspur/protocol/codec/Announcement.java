@@ -1,6 +1,5 @@
 package org.larkspur.protocol.codec;
 
-import org.larkspur.algebra.catalog.LinkState;
 import static org.larkspur.protocol.codec.Messages.require;
 
 import com.google.protobuf.ByteString;
@@ -23,6 +22,7 @@ import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Freshness;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.LinkState;
 import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.catalog.RowAlignment;

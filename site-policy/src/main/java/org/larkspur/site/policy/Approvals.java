@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Sha256;
@@ -72,6 +74,22 @@ public final class Approvals {
                     .computeIfAbsent(approval.subject().lineage(), _ -> new ArrayList<>())
                     .add(new ApprovedShapes(approval));
         }
+    }
+
+    /** The same policy, as if it admitted just the library. */
+    static Approvals ofLibrary(SitePolicy policy) {
+        Approvals approvals = new Approvals(policy.withScripts(Set.of(LibraryConsent.ENTRY)));
+        approvals.procedures.putAll(LIBRARY);
+        return approvals;
+    }
+
+    /** Of the scripts that it admits one by one: see {@link JobScript#names}. */
+    public List<String> names() {
+        return Stream.concat(
+                        procedures.keySet().stream(),
+                        bySubject.keySet().stream().map(Lineage::toString))
+                .sorted()
+                .toList();
     }
 
     public boolean admitEverything() {

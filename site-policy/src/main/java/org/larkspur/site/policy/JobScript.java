@@ -47,6 +47,11 @@ public final class JobScript {
         return subject.map(Lineage::toString).orElse("");
     }
 
+    /** Those under which a policy may admit it: with its arguments, or as a procedure. */
+    public Set<String> names() {
+        return call.map(own -> Set.of(name(), own.scriptSha256)).orElse(Set.of(name()));
+    }
+
     KeptRecipes keptRecipes() {
         return keptRecipes;
     }

@@ -4,7 +4,11 @@ import java.io.IOException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.protocol.disk.FileStamp;
+import org.larkspur.site.store.LendersTerms;
+import org.larkspur.site.store.Snapshot;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +24,11 @@ public final class PolicyFile {
     private volatile Reading last;
 
     private record Reading(
-            Optional<FileStamp> stamp, SitePolicy policy, Approvals approvals, Optional<String> failure) {
+            Optional<FileStamp> stamp,
+            SitePolicy policy,
+            Approvals approvals,
+            Approvals guarded,
+            Optional<String> failure) {
         boolean holdsFor(Optional<FileStamp> now) {
             return failure.isEmpty() && stamp.equals(now);
         }
@@ -53,6 +61,11 @@ public final class PolicyFile {
         return last.approvals();
     }
 
+    /** The same for a job on these datasets. A lender under approvals holds a partner that admits any script to the library. */
+    public Approvals approvalsFor(Snapshot snapshot, Set<DatasetName> datasets, LendersTerms lenders) {
+        return lenders.needApprovalsFor(snapshot, datasets) ? last.guarded() : last.approvals();
+    }
+
     public void warnIfOpen() {
         if (!last.policy().needsApprovals()) {
             LOG.warn("In {}, {}", file, SitePolicy.ANY_SCRIPT_WARNING);
@@ -65,7 +78,9 @@ public final class PolicyFile {
             LOG.warn("In {}, {}", file, LibraryConsent.NEEDED_WARNING);
         }
         try {
-            return new Reading(stamp, policy, Approvals.of(policy, file, consent), Optional.empty());
+            Approvals approvals = Approvals.of(policy, file, consent);
+            Approvals guarded = approvals.admitEverything() ? Approvals.ofLibrary(policy) : approvals;
+            return new Reading(stamp, policy, approvals, guarded, Optional.empty());
         } catch (InvalidPathException e) {
             throw new IOException("\"scripts\" has a name that no file can have", e);
         }
@@ -80,11 +95,8 @@ public final class PolicyFile {
                 warnIfOpen();
             } catch (IOException e) {
                 SitePolicy nobody = last.policy().closed();
-                Reading closed = new Reading(
-                        stamp,
-                        nobody,
-                        last.failure().isPresent() ? last.approvals() : new Approvals(nobody),
-                        Optional.of(e.toString()));
+                Approvals none = last.failure().isPresent() ? last.approvals() : new Approvals(nobody);
+                Reading closed = new Reading(stamp, nobody, none, none, Optional.of(e.toString()));
                 if (!closed.equals(last)) {
                     LOG.error("Admitting nobody until {} is corrected: {}", file, e.getMessage());
                 }

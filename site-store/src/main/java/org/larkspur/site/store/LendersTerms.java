@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.catalog.RowAlignment;
 import org.larkspur.algebra.fragment.Refusal;
@@ -18,6 +19,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.LinkWire;
 import org.larkspur.protocol.disk.Durable;
+import org.larkspur.site.store.Publication.Part;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +55,7 @@ public final class LendersTerms {
     }
 
     /** Of a lender that has withdrawn. Its ranges are in no job from now on. */
-    public synchronized void drop(SiteId lender) throws IOException {
+    synchronized void drop(SiteId lender) throws IOException {
         known.put(lender, Optional.empty());
         Files.deleteIfExists(folder.resolve(lender.name()));
     }
@@ -66,19 +68,68 @@ public final class LendersTerms {
         }
     }
 
-    /** Why some lender keeps its range of one of the datasets from this job, if one does. */
-    public Optional<Refusal> objectionTo(AnalystId analyst, Snapshot snapshot, Set<DatasetName> datasets) {
+    /** The highest among the lenders whose ranges these datasets have, or 0. */
+    public int thresholdOf(Snapshot snapshot, Set<DatasetName> datasets) {
+        return lendersOf(snapshot, datasets).mapToInt(this::thresholdOf).max().orElse(0);
+    }
+
+    /** Whether any of those lenders admits only some scripts. */
+    public boolean needApprovalsFor(Snapshot snapshot, Set<DatasetName> datasets) {
+        return lendersOf(snapshot, datasets).anyMatch(this::needsApprovals);
+    }
+
+    /** The site's own or, for a lender's range, the higher of the two. */
+    int thresholdOf(Part part, StoreSettings settings) {
+        return Math.max(
+                settings.threshold().getAsInt(),
+                part.people().link().map(link -> thresholdOf(link.lender())).orElse(0));
+    }
+
+    boolean needApprovalsFor(Part part) {
+        return part.people()
+                .link()
+                .filter(link -> needsApprovals(link.lender()))
+                .isPresent();
+    }
+
+    int thresholdOf(SiteId lender) {
+        return of(lender).map(LinkWire.Terms::getThreshold).orElse(0);
+    }
+
+    private boolean needsApprovals(SiteId lender) {
+        return of(lender).filter(LinkWire.Terms::getNeedsApprovals).isPresent();
+    }
+
+    private Optional<LinkWire.Terms> of(SiteId lender) {
+        return known.computeIfAbsent(lender, this::stored);
+    }
+
+    private static Stream<SiteId> lendersOf(Snapshot snapshot, Set<DatasetName> datasets) {
+        return datasets.stream()
+                .filter(snapshot::isLinked)
+                .flatMap(dataset -> snapshot.tables().get(dataset).holding().links().stream())
+                .map(RowAlignment.Linked::caller);
+    }
+
+    /**
+     * Why some lender keeps its range of one of the datasets from this job, if one does.
+     *
+     * @param script the names by which a lender may have approved it
+     */
+    public Optional<Refusal> objectionTo(
+            AnalystId analyst, Set<String> script, Snapshot snapshot, Set<DatasetName> datasets) {
         for (DatasetName dataset : datasets.stream().filter(snapshot::isLinked).toList()) {
             List<RowAlignment.Linked> ranges =
                     snapshot.tables().get(dataset).holding().links();
             boolean isSingledOut = ranges.size() == 1 && snapshot.links().lendersOf(dataset) > 1;
             for (RowAlignment.Linked range : ranges) {
-                LinkWire.Terms terms =
-                        known.computeIfAbsent(range.caller(), this::stored).orElse(null);
+                LinkWire.Terms terms = of(range.caller()).orElse(null);
                 if (terms == null) {
                     return Optional.of(Refusal.LINK_PENDING);
                 } else if (!names(terms.getAnalystsList(), analyst.name())
-                        || !names(terms.getDatasetsList(), range.follows().name())) {
+                        || !names(terms.getDatasetsList(), range.follows().name())
+                        || (terms.getNeedsApprovals()
+                                && terms.getScriptsList().stream().noneMatch(script::contains))) {
                     return Optional.of(Refusal.RANGE_NOT_ADMITTED);
                 } else if (ranges.size() < terms.getLeastLenders() || (isSingledOut && !terms.getMayBeSingledOut())) {
                     return Optional.of(Refusal.FEW_RANGES);

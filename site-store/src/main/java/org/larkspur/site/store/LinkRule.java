@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.gate.Rules;
 import org.larkspur.ingest.ImportException;
@@ -18,7 +17,6 @@ import org.larkspur.site.store.Publication.Part;
  * people or enough, and differ from every other in no people or enough.
  */
 final class LinkRule {
-    private final Rules rules;
     private final List<Part> lists;
 
     /** For two lists: the people in both, and those who have as many rows in each. For one list twice: its people. */
@@ -30,8 +28,7 @@ final class LinkRule {
     private record Place(int list, StoredRows.Cursor cursor) {}
 
     /** @param lists those of all the ranges of one dataset */
-    LinkRule(Rules rules, List<Part> lists, TableDirectory directory) throws IOException {
-        this.rules = rules;
+    LinkRule(List<Part> lists, TableDirectory directory) throws IOException {
         this.lists = lists;
         this.shared = new long[lists.size()][lists.size()];
         this.alike = new long[lists.size()][lists.size()];
@@ -53,24 +50,24 @@ final class LinkRule {
         return mostRows;
     }
 
-    /** @param changed the lenders whose ranges are new. The others have passed before, perhaps under a lower threshold */
-    void check(Set<SiteId> changed) throws ImportException {
+    /** For a lender whose ranges are new. The others have passed before, perhaps under a lower threshold. */
+    void check(SiteId lender, Rules rules) throws ImportException {
         for (int one = 0; one < lists.size(); one++) {
             People.Link link = lists.get(one).people().link().orElseThrow();
-            if (changed.contains(link.lender())) {
-                require(shared[one][one], link, "has only %d people of %s");
+            if (link.lender().equals(lender)) {
+                require(shared[one][one], link, "has only %d people of %s", rules);
                 for (int other = 0; other < lists.size(); other++) {
                     long both = shared[one][one] + shared[other][other];
                     String problem = "differs in only %d people between %s and "
                             + lists.get(other).people().link().orElseThrow().lender();
-                    require(both - 2 * shared[one][other], link, problem);
-                    require(both - shared[one][other] - alike[one][other], link, problem);
+                    require(both - 2 * shared[one][other], link, problem, rules);
+                    require(both - shared[one][other] - alike[one][other], link, problem, rules);
                 }
             }
         }
     }
 
-    private void require(long people, People.Link link, String problem) throws ImportException {
+    private static void require(long people, People.Link link, String problem, Rules rules) throws ImportException {
         if (!rules.allowsChange(people)) {
             throw new ImportException("TOO_FEW_ROWS: dataset '%s' %s. That must be none, or at least %d"
                     .formatted(link.dataset(), problem.formatted(people, link.lender()), rules.threshold()));

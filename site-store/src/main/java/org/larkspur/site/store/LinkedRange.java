@@ -112,6 +112,28 @@ record LinkedRange(StoreSettings settings, TableDirectory directory, TableImport
                 partOf(source, list, new People.Link(source.dataset(), lent, true, false, 1, slot), most));
     }
 
+    /** The borrowers of a privately matched range, without naming those whom the partner knew before and has erased. */
+    RowSource stillKnown(Part before, Part after) throws IOException {
+        SegmentedTable old = directory.table(before.table());
+        SegmentedTable fresh = directory.table(after.table());
+        RowSource borrowers = StoredBorrowers.of(fresh, after.dataset());
+        double[] unnamed = new double[BorrowerHash.CELLS];
+        BorrowerHash.UNNAMED.writeTo(unnamed, 0);
+        int wasFound = delivered(old.schema()).size();
+        int isFound = delivered(fresh.schema()).size();
+        return RowSource.of(BorrowerHash.CELLS, sink -> {
+            try (StoredRows.Cursor was = new StoredRows(old.files()).from(0);
+                    StoredRows.Cursor now = new StoredRows(fresh.files()).from(0)) {
+                borrowers.sendTo((position, cells, from) -> {
+                    boolean isErased = was.hasRow() && now.hasRow() && was.cell(wasFound) > now.cell(isFound);
+                    sink.accept(position, isErased ? unnamed : cells, isErased ? 0 : from);
+                    was.skip();
+                    now.skip();
+                });
+            }
+        });
+    }
+
     private static Part partOf(Part source, TableId table, People.Link link, int rowsPerPerson) {
         return new Part(nameOf(link), table, source.schema(), source.currencies())
                 .with(new People(rowsPerPerson, Optional.of(link)));

@@ -19,6 +19,7 @@ import org.larkspur.gate.Rules;
 import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.ingest.RowSource;
+import org.larkspur.protocol.LinkWire;
 import org.larkspur.site.store.Publication.Part;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,11 +63,17 @@ public final class Linking {
         this.announce = announce;
         this.folder = new LinkFolder(settings, directory, () -> new DerivedFiles(settings).of(versions.currentName()));
         this.ranges = new LinkedRange(settings, directory, importer, folder);
-        this.terms = new LendersTerms(settings.archiveFolder());
+        this.terms = publisher.terms();
     }
 
     public LendersTerms terms() {
         return terms;
+    }
+
+    /** What a lender asks of the jobs on its ranges. The site announces whether they need approvals. */
+    public void adopt(SiteId lender, LinkWire.Terms asked) throws IOException {
+        terms.adopt(lender, asked);
+        announce.run();
     }
 
     public RangeKeepers keepers() {
@@ -269,7 +276,10 @@ public final class Linking {
                     && (lent.matchedWith().isEmpty() || lent.matchedWith().equals(people))) {
                 fresh.addAll(made);
             } else if (erasure.isAny()) {
-                made.forEach(part -> fresh.add(part.with(part.people().stale())));
+                List<Part> clean = lent.matchedWith().isEmpty()
+                        ? made
+                        : ranges.make(source, lent, link.slot(), ranges.stillKnown(range, made.getFirst()));
+                clean.forEach(part -> fresh.add(part.with(part.people().stale())));
             } else {
                 requireLawfulChange(made, served);
                 fresh.add(range.with(range.people().stale()));
@@ -315,13 +325,11 @@ public final class Linking {
                         .isEmpty())
                 .map(Linking::lenderOf)
                 .collect(Collectors.toSet());
-        LinkRule rule = new LinkRule(
-                new Rules(settings.threshold().getAsInt()),
-                all.stream().filter(part -> part.people().isList()).toList(),
-                directory);
+        LinkRule rule =
+                new LinkRule(all.stream().filter(part -> part.people().isList()).toList(), directory);
         for (SiteId lender : changed) {
             try {
-                rule.check(Set.of(lender));
+                rule.check(lender, new Rules(Math.max(settings.threshold().getAsInt(), terms.thresholdOf(lender))));
             } catch (ImportException tooFew) {
                 if (!erasure.isAny()) {
                     throw tooFew;

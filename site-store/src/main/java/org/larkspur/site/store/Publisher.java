@@ -24,7 +24,7 @@ record Publisher(
         VersionArchive archive,
         TableRestorer restorer,
         TableImporter importer,
- LendersTerms terms) {
+        LendersTerms terms) {
     /**
      * A version that is stored as soon as the list of versions names it.
      *
@@ -70,8 +70,15 @@ record Publisher(
         Erasure erasure = wasServed && seen > made ? Erasure.of(rows.ownParts()) : asked.withBooksIn(rows, directory);
         Publication next = rows.afterErasures(erasure.isAny() ? Math.max(made + 1, seen) : made);
 
-        ServingRule rule =
-                new ServingRule(settings, directory, restorer, new SideTables(directory, importer), new FillRule(archive, directory, next), terms, versions, known);
+        ServingRule rule = new ServingRule(
+                settings,
+                directory,
+                restorer,
+                new SideTables(directory, importer),
+                new FillRule(archive, directory, next),
+                terms,
+                versions,
+                known);
         Optional<String> tooFew = last.isEmpty()
                 ? Optional.empty()
                 : new VersionRule(archive, directory, restorer, settings, terms).objectionTo(last.get(), next, erasure);

@@ -26,6 +26,7 @@ record ServingRule(
         TableRestorer restorer,
         SideTables side,
         FillRule fills,
+        LendersTerms terms,
         Versions versions,
         List<Part> known) {
     /** @param lack if there is one, the version must wait, and nothing is recorded of it */
@@ -69,7 +70,7 @@ record ServingRule(
                     isSame || own.isAny() ? Optional.empty() : refreshOf(parts, before, after, next);
             if (refresh.isPresent()) {
                 parts.forEach(part -> recorded.put(part.dataset(), part.with(refresh.get())));
-            } else if (!settings.needsApprovals().getAsBoolean()) {
+            } else if (!needsApprovals(parts.getFirst())) {
                 for (Part part : parts) {
                     recorded.put(part.dataset(), part.with(historyAtOnce(part, after.beginsWith(before), own)));
                 }
@@ -112,6 +113,10 @@ record ServingRule(
                 : versions.answering().recorded(part, known);
     }
 
+    private boolean needsApprovals(Part part) {
+        return settings.needsApprovals().getAsBoolean() || terms.needApprovalsFor(part);
+    }
+
     boolean mayWait(Publication next) {
         return settings.needsApprovals().getAsBoolean() && !isPartner(next);
     }
@@ -125,14 +130,14 @@ record ServingRule(
     private Optional<RowHistory> refreshOf(List<Part> parts, BookTable before, BookTable after, Publication next)
             throws IOException {
         Part part = parts.getFirst();
-        if (!settings.needsApprovals().getAsBoolean()
+        if (!needsApprovals(part)
                 || !isPartner(next)
                 || parts.size() > 1
                 || servedAs(part).isClosed()) {
             return Optional.empty();
         }
         int people = Integer.highestOneBit(2 * part.people().rowsPerPerson() - 1);
-        int threshold = settings.threshold().getAsInt() * people;
+        int threshold = terms.thresholdOf(part, settings) * people;
         return Refresh.historyOf(
                 before.speltAs(after),
                 historyOf(servedAs(part), Changes.WHOLE, last()),
@@ -252,6 +257,6 @@ record ServingRule(
                 .mapToInt(other -> other.people().rowsPerPerson())
                 .max()
                 .orElse(1);
-        return settings.threshold().getAsInt() * Integer.highestOneBit(2 * most - 1);
+        return terms.thresholdOf(part, settings) * Integer.highestOneBit(2 * most - 1);
     }
 }

@@ -51,6 +51,7 @@ public final class SiteStore implements AutoCloseable {
     private final TableRestorer restorer;
     private final TableAppender appender;
     private final VersionRecorder recorder;
+    private final Publisher publisher;
     private final Linking linking;
     private final Versions versions = new Versions();
 
@@ -185,12 +186,9 @@ public final class SiteStore implements AutoCloseable {
         this.archive = new VersionArchive(settings.archiveFolder(), files);
         this.importer = new TableImporter(directory, archive, settings);
         this.restorer = new TableRestorer(directory, archive, importer, settings.keyDigestSecret());
-        this.linking = new Linking(
-                new Publisher(settings, directory, archive, restorer, importer),
-                importer,
-                versions,
-                this::publishLinks,
-                ledger::announce);
+        this.publisher = new Publisher(
+                settings, directory, archive, restorer, importer, new LendersTerms(settings.archiveFolder()));
+        this.linking = new Linking(publisher, importer, versions, this::publishLinks, ledger::announce);
         this.appender = new TableAppender(directory, archive, importer, restorer, settings.keyDigestSecret());
         this.recorder = new VersionRecorder(settings, directory, archive, restorer, versions, files, missed);
     }
@@ -547,13 +545,12 @@ public final class SiteStore implements AutoCloseable {
                 throw new IOException("the site is stopping");
             }
             List<Publication> served = versions.publications();
-            Publisher.Ready ready = new Publisher(settings, directory, archive, restorer, importer)
-                    .prepare(
-                            versions,
-                            linking.completed(delivery.to(this), erasure),
-                            missed.get().map(NumberedVersion::version),
-                            drops,
-                            erasure);
+            Publisher.Ready ready = publisher.prepare(
+                    versions,
+                    linking.completed(delivery.to(this), erasure),
+                    missed.get().map(NumberedVersion::version),
+                    drops,
+                    erasure);
             Outcome outcome = outcomeOf(ready);
             if (dryRun) {
                 return outcome;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Schema;
@@ -25,17 +26,22 @@ final class VersionRule {
     private final TableDirectory directory;
     private final TableRestorer restorer;
     private final RememberedTables remembered;
-    private final int threshold;
+    private final ToIntFunction<Publication.Part> thresholds;
 
     /** For each earlier table that cannot be compared and has no waiver, a file that is lost. */
     private final SequencedMap<Publication.Part, Path> unwaived = new LinkedHashMap<>();
 
-    VersionRule(VersionArchive archive, TableDirectory directory, TableRestorer restorer, StoreSettings settings) {
+    VersionRule(
+            VersionArchive archive,
+            TableDirectory directory,
+            TableRestorer restorer,
+            StoreSettings settings,
+            LendersTerms terms) {
         this.archive = archive;
         this.directory = directory;
         this.restorer = restorer;
         this.remembered = new RememberedTables(settings, archive);
-        this.threshold = settings.threshold().getAsInt();
+        this.thresholds = part -> terms.thresholdOf(part, settings);
     }
 
     /** An erasure is never held back. */
@@ -53,7 +59,7 @@ final class VersionRule {
                 } catch (FewChanges few) {
                     return Optional.of(
                             "dataset '%s' differs from an earlier version in %s; it must differ in none, or in at least %d"
-                                    .formatted(before.dataset(), few.getMessage(), threshold));
+                                    .formatted(before.dataset(), few.getMessage(), thresholds.applyAsInt(before)));
                 }
             }
         }
@@ -74,11 +80,12 @@ final class VersionRule {
             return;
         }
         List<Path> fresh = restorer.fingerprintsOf(after.list().without(old.get()), before.dataset());
-        compare(archive.fingerprints(replaced), fresh, after, "");
+        Rules rules = new Rules(thresholds.applyAsInt(before));
+        compare(archive.fingerprints(replaced), fresh, after, "", rules);
         // This needs the earlier table's cells, so it reaches back only as far as those are kept.
         Optional<SegmentedTable> cells = directory.find(old.get());
         if (cells.isPresent() && !cells.get().schema().equals(after.schema())) {
-            compareCommonColumns(cells.get(), after);
+            compareCommonColumns(cells.get(), after, rules);
         }
     }
 
@@ -110,17 +117,19 @@ final class VersionRule {
         }
     }
 
-    private void compare(List<Path> before, List<Path> after, SegmentedTable table, String where)
+    private void compare(List<Path> before, List<Path> after, SegmentedTable table, String where, Rules rules)
             throws IOException, FewChanges {
         long rows = Fingerprints.changes(before, after).rows();
-        requireEnough(rows, where);
+        requireEnough(rows, where, rules);
         boolean keyed = table.hasKeys();
         if (!keyed || 2 * rows > table.rows()) {
-            requireEnough(Fingerprints.differingButForKeys(before, after, keyed).orElse(0), where + ", keys aside");
+            requireEnough(
+                    Fingerprints.differingButForKeys(before, after, keyed).orElse(0), where + ", keys aside", rules);
         }
     }
 
-    private void compareCommonColumns(SegmentedTable old, SegmentedTable fresh) throws IOException, FewChanges {
+    private void compareCommonColumns(SegmentedTable old, SegmentedTable fresh, Rules rules)
+            throws IOException, FewChanges {
         Schema was = old.schema();
         Schema now = fresh.schema();
         List<String> unchanged = now.columns().stream()
@@ -137,13 +146,14 @@ final class VersionRule {
                         rows.narrowed(old, common),
                         rows.narrowed(fresh, common),
                         fresh,
-                        " of the columns that both have");
+                        " of the columns that both have",
+                        rules);
             }
         }
     }
 
-    private void requireEnough(long rows, String where) throws FewChanges {
-        if (!new Rules(threshold).allowsChange(rows)) {
+    private static void requireEnough(long rows, String where, Rules rules) throws FewChanges {
+        if (!rules.allowsChange(rows)) {
             throw new FewChanges(rows + " rows" + where);
         }
     }

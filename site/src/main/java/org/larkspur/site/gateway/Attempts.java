@@ -29,6 +29,7 @@ import org.larkspur.site.executor.Evaluator;
 import org.larkspur.site.memory.Admission;
 import org.larkspur.site.memory.KeptValues;
 import org.larkspur.site.memory.WorkMemory;
+import org.larkspur.site.policy.Approvals;
 import org.larkspur.site.policy.CertificateFiles;
 import org.larkspur.site.policy.JobScript;
 import org.larkspur.site.policy.PartRule;
@@ -36,6 +37,7 @@ import org.larkspur.site.policy.PolicyChecks;
 import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.policy.Screen;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.store.LendersTerms;
 import org.larkspur.site.store.Pin;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.Snapshot;
@@ -194,7 +196,7 @@ final class Attempts {
         Optional<Refusal> objection = objectionTo(analyst, script, datasets, snapshot)
                 .or(() -> Optional.of(Refusal.LINK_PENDING)
                         .filter(_ -> resumed.isEmpty() && snapshot.links().lacksRangeFor(included, datasets)))
-                .or(() -> store.linking().terms().objectionTo(analyst, snapshot, datasets));
+                .or(() -> lendersTerms().objectionTo(analyst, script.names(), snapshot, datasets));
         if (objection.isPresent()) {
             pin.get().close();
             return new Refused<>(objection.get());
@@ -204,7 +206,7 @@ final class Attempts {
         }
         Lease opened = lease == null ? new Lease(analyst, script, pin.get()) : lease.handOver(pin.get(), script);
         Optional.ofNullable(lastStepsOfEnded.remove(attempt)).ifPresent(step -> opened.noteStep(step, List.of()));
-        opened.serveUnder(policy.approvals());
+        opened.serveUnder(approvalsFor(snapshot, datasets));
         leases.put(attempt, opened);
         LOG.info(
                 "job {}: attempt {} of {} {} on version {}",
@@ -232,8 +234,17 @@ final class Attempts {
                         && datasets.stream()
                                 .filter(snapshot.tables()::containsKey)
                                 .allMatch(terms::admits)
-                ? script.under(policy.approvals(), snapshot.holdings()).objection()
+                ? script.under(approvalsFor(snapshot, datasets), snapshot.holdings())
+                        .objection()
                 : Optional.of(Refusal.NOT_ADMITTED);
+    }
+
+    private Approvals approvalsFor(Snapshot snapshot, Set<DatasetName> datasets) {
+        return policy.approvalsFor(snapshot, datasets, lendersTerms());
+    }
+
+    LendersTerms lendersTerms() {
+        return store.linking().terms();
     }
 
     /** Whether a step that was turned away must still wait. Empty if the asker no longer leads. */
@@ -279,15 +290,18 @@ final class Attempts {
         if (!lease.analyst().equals(purpose.analyst())) {
             return new Refused<>(Refusal.MALFORMED);
         }
+        Set<DatasetName> read = lease.reading(request.datasets());
+        LendersTerms lenders = lendersTerms();
         Permit permit = new Permit(
                 policy,
-                store.linking().terms(),
+                lenders,
                 lease.analyst(),
                 lease.script(),
                 lease.snapshot(),
-                lease.reading(request.datasets()),
-                Math.max(terms.threshold(), ofExchange.orElse(0)),
-                policy.approvals());
+                read,
+                Math.max(
+                        terms.threshold(), Math.max(lenders.thresholdOf(lease.snapshot(), read), ofExchange.orElse(0))),
+                approvalsFor(lease.snapshot(), read));
         Optional<Refusal> objection = permit.objection();
         return objection.isPresent()
                 ? new Refused<>(objection.get())

@@ -21,6 +21,7 @@ import org.larkspur.site.boundary.LogHead;
 import org.larkspur.site.policy.CutPoints;
 import org.larkspur.site.policy.LenderCount;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.site.store.LendersTerms;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -37,6 +38,7 @@ record CatalogAnnouncement(
     static CatalogAnnouncement of(
             Snapshot snapshot,
             SitePolicy policy,
+            LendersTerms lenders,
             Optional<MaskedTerms> masked,
             Set<LinkTerms.Failure> failures,
             Map<DatasetName, Freshness> dates) {
@@ -57,7 +59,8 @@ record CatalogAnnouncement(
                 holdings,
                 withheld,
                 masked,
-                policy.needsApprovals(),
+                policy.needsApprovals()
+                        || lenders.needApprovalsFor(snapshot, snapshot.tables().keySet()),
                 new CohortTerms(LenderCount.least(policy), CutPoints.declaredFor(holdings, policy)),
                 links,
                 dates);

@@ -51,7 +51,13 @@ record Permit(
                 return objection;
             }
         }
-        return screenUnder(policy.approvals()).objection().or(() -> lenders.objectionTo(analyst, snapshot, datasets));
+        return screenUnder(approvalsNow())
+                .objection()
+                .or(() -> lenders.objectionTo(analyst, script.names(), snapshot, datasets));
+    }
+
+    Approvals approvalsNow() {
+        return policy.approvalsFor(snapshot, datasets, lenders);
     }
 
     /** Those that this step must carry. */
@@ -70,11 +76,11 @@ record Permit(
 
     /** Whether the step's verdicts were reached under a threshold that has since been raised. */
     boolean isOutdated() {
-        return policy.current().threshold() > threshold;
+        return Math.max(policy.current().threshold(), lenders.thresholdOf(snapshot, datasets)) > threshold;
     }
 
     /** Whether a reply that was last screened against those approvals may no longer leave. */
     boolean isRevoked(Approvals screened) {
-        return objection().isPresent() || isOutdated() || !policy.approvals().equals(screened);
+        return objection().isPresent() || isOutdated() || !approvalsNow().equals(screened);
     }
 }

@@ -230,7 +230,12 @@ final class Session {
 
     private CatalogAnnouncement announcementOf(Snapshot snapshot) {
         return CatalogAnnouncement.of(
-                snapshot, attempts.policy(), masked.terms(), site.failedLinks(), site.freshnessOf(snapshot.version()));
+                snapshot,
+                attempts.policy(),
+                attempts.lendersTerms(),
+                masked.terms(),
+                site.failedLinks(),
+                site.freshnessOf(snapshot.version()));
     }
 
     private void open(Wire.Open open) {

@@ -186,7 +186,7 @@ final class Steps {
             boolean inFull,
             List<Wire.Reuse> reuses) {
         Optional<Refusal> objection = permit.objection().or(() -> masked.objectionTo(reuses));
-        Approvals approvals = permit.policy().approvals();
+        Approvals approvals = permit.approvalsNow();
         if (!site.mayServe()) {
             outbox.close();
         } else if (objection.isPresent()) {
