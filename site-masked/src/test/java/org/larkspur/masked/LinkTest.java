@@ -7,6 +7,7 @@ import java.lang.foreign.ValueLayout;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -115,6 +117,86 @@ class LinkTest {
 
         assertThat(before).containsAllEntriesOf(foldsOf(later));
         assertThat(before.values()).doesNotHaveDuplicates();
+    }
+
+    /** The partner is down meanwhile, so no further match takes the person out of the lender's tags. */
+    @Test
+    void aLendersErasureTakesThePersonOutOfItsTagsAndKeepsTheOthers() throws Exception {
+        start(BORROWERS, "private", Integer.MAX_VALUE);
+        awaitLinkOf(BORROWERS, KNOWN);
+        awaitIdle(lender);
+        long points = sent(lender, "blinded points");
+        int person = BORROWERS[0];
+        int[] others = IntStream.of(BORROWERS).filter(other -> other != person).toArray();
+        assertThat(lender.filesWithTheHashOf(person)).anyMatch(file -> file.endsWith("latest.tags"));
+        partner.close();
+
+        lender.eraseAllBut(others);
+        assertThat(lender.filesWithTheHashOf(person)).isEmpty();
+
+        partner.start();
+        awaitLinkOf(others, KNOWN);
+        assertThat(sent(lender, "blinded points")).isEqualTo(points);
+    }
+
+    /** The person has left the partner's rows before, and the lender is down, so the range still has the earlier rows. */
+    @Test
+    void aPartnersErasureReachesItsTagsAndARangeThatWaitsForAMatch() throws Exception {
+        start(BORROWERS, "private", Integer.MAX_VALUE);
+        awaitLinkOf(BORROWERS, KNOWN);
+        awaitIdle(lender);
+        lender.close();
+        IntPredicate stay = KNOWN.and(person -> person >= 200);
+        int[] known = IntStream.range(0, 1000).filter(stay).toArray();
+        int person = IntStream.of(BORROWERS)
+                .filter(KNOWN.and(stay.negate()))
+                .findFirst()
+                .orElseThrow();
+        partner.publish(known);
+        assertThat(partner.filesWithTheHashOf(person)).isNotEmpty();
+
+        partner.eraseAllBut(known);
+        assertThat(partner.filesWithTheHashOf(person)).isEmpty();
+
+        lender.start();
+        awaitLinkOf(BORROWERS, stay);
+    }
+
+    @Test
+    void aLenderThatWithdrawsHasItsRangeDeletedOnceThePartnerIsBack() throws Exception {
+        start(BORROWERS, "open", Integer.MAX_VALUE);
+        awaitLinkOf(BORROWERS, KNOWN);
+        int stranger =
+                IntStream.of(BORROWERS).filter(KNOWN.negate()).findFirst().orElseThrow();
+        awaitIdle(lender);
+        assertThat(partner.filesWithTheHashOf(stranger)).isNotEmpty();
+        partner.close();
+        lender.close();
+        lender.adopt("\"shares_borrowers_with\": {}");
+        lender.start();
+        partner.start();
+
+        await(() -> !lender.store.linking().keepers().has(CREDIT));
+        assertThat(partner.store.current().isLinked(BUREAU)).isFalse();
+        assertThat(partner.filesWithTheHashOf(stranger)).isEmpty();
+
+        lender.adopt(sharing("open"));
+        awaitLinkOf(BORROWERS, KNOWN);
+    }
+
+    /** Both sites have then deleted the files of the last link. */
+    private static void awaitIdle(LinkingSite site) throws IOException, InterruptedException {
+        while (!new String(Files.readAllBytes(logOf(site)), StandardCharsets.UTF_8).contains("nothing to link")) {
+            Thread.sleep(10);
+        }
+    }
+
+    private static Path logOf(LinkingSite site) throws IOException {
+        try (Stream<Path> files = Files.list(site.logFolder())) {
+            return files.filter(file -> file.toString().endsWith(".jsonl"))
+                    .findAny()
+                    .orElseThrow();
+        }
     }
 
     private Map<Integer, Double> foldsOf(int[] borrowers) {

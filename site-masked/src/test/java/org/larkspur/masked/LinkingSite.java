@@ -24,6 +24,7 @@ import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
+import org.larkspur.site.store.Traces;
 
 /** A real site short of its gateway, with one dataset of people who are known by their numbers. It can be stopped and started again. */
 final class LinkingSite implements AutoCloseable {
@@ -82,6 +83,14 @@ final class LinkingSite implements AutoCloseable {
 
     void publish(int[] people) throws IOException {
         store.publish(Map.of(dataset, rowsOf(people)));
+    }
+
+    void eraseAllBut(int[] people) throws IOException {
+        store.erase(Map.of(dataset, rowsOf(people)));
+    }
+
+    List<Path> filesWithTheHashOf(int person) throws IOException {
+        return Traces.in(List.of(root.resolve("state"), root.resolve("marks")), Traces.hashOf(person), _ -> true);
     }
 
     Path logFolder() {

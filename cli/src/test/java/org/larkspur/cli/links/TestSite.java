@@ -208,7 +208,7 @@ final class TestSite implements AutoCloseable {
         return root.resolve("source");
     }
 
-    private RowSource rows(int edition) {
+    RowSource rows(int edition) {
         long firstKey = 1000L * (id.name().charAt(id.name().length() - 1) - '0');
         return new RowSource() {
             @Override

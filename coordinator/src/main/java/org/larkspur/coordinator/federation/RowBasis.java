@@ -1,6 +1,7 @@
 package org.larkspur.coordinator.federation;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -43,10 +44,15 @@ final class RowBasis {
     }
 
     /**
-     * @throws PinnedVersionLost if a site has erased rows since
+     * @throws PinnedVersionLost if a site has erased rows since, or a lender has been removed
      * @throws org.larkspur.algebra.LarkspurException if a lender no longer shares its borrowers with the partner
      */
     void require(Collection<Member> members) {
+        Set<SiteId> removed = new HashSet<>(ranges.keySet());
+        members.forEach(member -> removed.remove(member.site()));
+        if (!removed.isEmpty()) {
+            throw new PinnedVersionLost(removed.iterator().next());
+        }
         for (Member member : members) {
             member.announcement().ifPresent(now -> require(member.site(), now));
         }

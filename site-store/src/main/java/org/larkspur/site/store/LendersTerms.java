@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What each lender's policy asks of a job on its range, as the lender last told this partner. A job on a linked dataset need not reach
- * the lender, so the partner applies them. A range whose terms are lost is in no job until its lender has called again.
+ * the lender, so the partner applies them. Either disk may be lost or old, so stored terms count only while both have the same.
+ * Otherwise the range is in no job until its lender has called again.
  */
 public final class LendersTerms {
     private static final Logger LOG = LoggerFactory.getLogger(LendersTerms.class);
@@ -37,34 +38,42 @@ public final class LendersTerms {
      */
     public static final String UNHEARD = "unheard-lenders";
 
-    /** It has a file for each lender: a checksum, and then the terms. */
-    private final Path folder;
+    /** Each has a file for each lender: a checksum, and then the terms. */
+    private final List<Path> folders;
+
+    private final Path unheard;
 
     private final Map<SiteId, Optional<LinkWire.Terms>> known = new ConcurrentHashMap<>();
 
-    LendersTerms(Path archiveFolder) {
-        this.folder = archiveFolder.resolve(FOLDER);
+    LendersTerms(StoreSettings settings) {
+        this.folders = List.of(
+                settings.archiveFolder().resolve(FOLDER), settings.folder().resolve(FOLDER));
+        this.unheard = settings.archiveFolder().resolve(UNHEARD);
     }
 
     boolean isUnheard(SiteId lender) {
-        return Files.exists(folder.resolveSibling(UNHEARD).resolve(lender.name()));
+        return Files.exists(unheard.resolve(lender.name()));
     }
 
     void noteHeard(SiteId lender) throws IOException {
-        Files.deleteIfExists(folder.resolveSibling(UNHEARD).resolve(lender.name()));
+        Files.deleteIfExists(unheard.resolve(lender.name()));
     }
 
     /** Of a lender that has withdrawn. Its ranges are in no job from now on. */
     synchronized void drop(SiteId lender) throws IOException {
         known.put(lender, Optional.empty());
-        Files.deleteIfExists(folder.resolve(lender.name()));
+        for (Path folder : folders) {
+            Files.deleteIfExists(folder.resolve(lender.name()));
+        }
     }
 
     /** They bind at once, even if they cannot be stored. */
-    public synchronized void adopt(SiteId lender, LinkWire.Terms terms) throws IOException {
+    synchronized void adopt(SiteId lender, LinkWire.Terms terms) throws IOException {
         known.put(lender, Optional.of(terms));
-        if (!stored(lender).equals(Optional.of(terms))) {
-            Durable.write(Durable.createFolder(folder).resolve(lender.name()), encode(terms));
+        for (Path folder : folders) {
+            if (!storedIn(folder, lender).equals(Optional.of(terms))) {
+                Durable.write(Durable.createFolder(folder).resolve(lender.name()), encode(terms));
+            }
         }
     }
 
@@ -144,6 +153,11 @@ public final class LendersTerms {
     }
 
     private Optional<LinkWire.Terms> stored(SiteId lender) {
+        Optional<LinkWire.Terms> terms = storedIn(folders.getFirst(), lender);
+        return terms.filter(_ -> terms.equals(storedIn(folders.getLast(), lender)));
+    }
+
+    private static Optional<LinkWire.Terms> storedIn(Path folder, SiteId lender) {
         Path file = folder.resolve(lender.name());
         if (!Files.exists(file)) {
             return Optional.empty();

@@ -186,8 +186,7 @@ public final class SiteStore implements AutoCloseable {
         this.archive = new VersionArchive(settings.archiveFolder(), files);
         this.importer = new TableImporter(directory, archive, settings);
         this.restorer = new TableRestorer(directory, archive, importer, settings.keyDigestSecret());
-        this.publisher = new Publisher(
-                settings, directory, archive, restorer, importer, new LendersTerms(settings.archiveFolder()));
+        this.publisher = new Publisher(settings, directory, archive, restorer, importer, new LendersTerms(settings));
         this.linking = new Linking(publisher, importer, versions, this::publishLinks, ledger::announce);
         this.appender = new TableAppender(directory, archive, importer, restorer, settings.keyDigestSecret());
         this.recorder = new VersionRecorder(settings, directory, archive, restorer, versions, files, missed);
@@ -436,9 +435,18 @@ public final class SiteStore implements AutoCloseable {
     }
 
     public DataVersion publish(Map<DatasetName, RowSource> datasets) throws IOException {
+        return publish(datasets, Erasure.NONE);
+    }
+
+    /** The same, and the rows that they lack go from every earlier version too. */
+    public DataVersion erase(Map<DatasetName, RowSource> datasets) throws IOException {
+        return publish(datasets, new Erasure(datasets.keySet(), Optional.empty()));
+    }
+
+    private DataVersion publish(Map<DatasetName, RowSource> datasets, Erasure erasure) throws IOException {
         disks.lock();
         try {
-            publish(_ -> importer.fromMemory(datasets), _ -> {}, false, Erasure.NONE);
+            publish(_ -> importer.fromMemory(datasets), _ -> {}, false, erasure);
             return current().version();
         } finally {
             disks.unlock();

@@ -438,7 +438,12 @@ class StoreMigrationTest {
     }
 
     private void unpack(int format) throws IOException {
-        try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream("format-" + format + ".zip"))) {
+        unpack(format, root);
+    }
+
+    static void unpack(int format, Path root) throws IOException {
+        try (ZipInputStream zip =
+                new ZipInputStream(StoreMigrationTest.class.getResourceAsStream("format-" + format + ".zip"))) {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
                 if (entry.isDirectory()) {
                     Files.createDirectories(root.resolve(entry.getName()));

@@ -2,11 +2,11 @@ package org.larkspur.site.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.larkspur.site.store.RollingSite.BAD;
+import static org.larkspur.site.store.ServedTotals.isolatesFew;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +20,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.larkspur.algebra.id.DataVersion;
 
 /**
@@ -29,6 +31,7 @@ import org.larkspur.algebra.id.DataVersion;
 class DrawnHistoriesTest {
     private static final int THRESHOLD = 3;
     private static final int MONTHS = 7;
+    private static final int STEPS = 14;
     private static final int NEVER = 99;
     private static final List<List<String>> VIEWS = List.of(List.of(), List.of("year"), List.of("sex"));
 
@@ -96,6 +99,21 @@ class DrawnHistoriesTest {
                     .isFalse();
         }
         assertThat(alone).isGreaterThan(60);
+    }
+
+    /** For a longer search, set the properties {@code histories.from} and {@code histories.to}. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void twoLendersAndAPartnerKeepEveryPromise(int seed, @TempDir Path root) throws IOException {
+        try (DrawnConsortium consortium = new DrawnConsortium(root, seed)) {
+            for (int step = 0; step < STEPS; step++) {
+                consortium.step();
+            }
+        }
+    }
+
+    static IntStream seeds() {
+        return IntStream.range(Integer.getInteger("histories.from", 0), Integer.getInteger("histories.to", 24));
     }
 
     private static Loan inPeriod(Loan loan, Random random) {
@@ -187,41 +205,5 @@ class DrawnHistoriesTest {
 
     private static BitSet where(List<Loan> loans, IntPredicate takes) {
         return IntStream.range(0, loans.size()).filter(takes).collect(BitSet::new, BitSet::set, BitSet::or);
-    }
-
-    /** A vector of one or two rows lies in the span just if what is left of those rows' unit vectors outside it is dependent. */
-    private static boolean isolatesFew(List<BitSet> groups, int rows) {
-        List<double[]> basis = new ArrayList<>();
-        for (BitSet group : groups) {
-            double[] rest = IntStream.range(0, rows)
-                    .mapToDouble(row -> group.get(row) ? 1 : 0)
-                    .toArray();
-            for (double[] known : basis) {
-                double share = dot(rest, known);
-                Arrays.setAll(rest, row -> rest[row] - share * known[row]);
-            }
-            double length = Math.sqrt(dot(rest, rest));
-            if (length > 1e-6) {
-                basis.add(Arrays.stream(rest).map(cell -> cell / length).toArray());
-            }
-        }
-        double[][] inSpan = IntStream.range(0, rows)
-                .mapToObj(row -> basis.stream().mapToDouble(known -> known[row]).toArray())
-                .toArray(double[][]::new);
-        double[] outside =
-                Arrays.stream(inSpan).mapToDouble(own -> 1 - dot(own, own)).toArray();
-        return IntStream.range(0, rows)
-                .anyMatch(one -> IntStream.range(0, rows)
-                        .anyMatch(other -> other != one
-                                && outside[one] * outside[other] - Math.pow(dot(inSpan[one], inSpan[other]), 2)
-                                        < 1e-9));
-    }
-
-    private static double dot(double[] one, double[] other) {
-        double sum = 0;
-        for (int at = 0; at < one.length; at++) {
-            sum += one[at] * other[at];
-        }
-        return sum;
     }
 }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -30,10 +31,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.catalog.RowAlignment;
 import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.ingest.RowSource;
+import org.larkspur.protocol.LinkWire;
 
 class LinkingTest {
     private static final int[] NORTH = new Random(1).ints(2500, 0, 6000).toArray();
@@ -296,6 +300,67 @@ class LinkingTest {
             assertThat(store.current().links().lacksRangeFor(Set.of(new SiteId("south")), Set.of(BUREAU)))
                     .isTrue();
         }
+    }
+
+    @Test
+    void anErasureThatLeavesARangeTooFewPeopleGoesThroughAndKeepsThatRangeFromJobs() throws IOException {
+        SiteId east = new SiteId("east");
+        int[] fifty = IntStream.range(6100, 7000).filter(KNOWN).limit(50).toArray();
+        IntPredicate kept = KNOWN.and(person -> person != fifty[0]);
+        try (SiteStore store = linked()) {
+            link(store, "east", IntStream.of(fifty));
+            store.publish(PublishRequest.of(export("fewer", kept), PublishRequest.Mode.ERASE));
+
+            assertThat(cellsOf(store.current())).containsExactly(leftJoin(kept, NORTH, SOUTH, WEST));
+            assertThat(store.current().links().lacksRangeFor(Set.of(east), Set.of(BUREAU)))
+                    .isTrue();
+            assertThatThrownBy(() -> link(store, "east", IntStream.of(fifty))).hasMessageContaining("only 49 people");
+        }
+    }
+
+    @Test
+    void aLendersErasureLeavesThePartnerTheHistoryOfEveryOtherRange() throws IOException {
+        try (SiteStore store = linked()) {
+            link(store, "north", IntStream.concat(IntStream.of(NORTH), IntStream.range(6000, 6100)));
+            store.linking()
+                    .follow(new SiteId("south"), LenderVersions.only(new DataVersion("0".repeat(24)).afterErasures(1)));
+
+            assertThatThrownBy(() -> link(store, "north", IntStream.concat(IntStream.of(NORTH), IntStream.of(7001))))
+                    .hasMessageContaining("differs from an earlier version in 1 rows");
+        }
+    }
+
+    @Test
+    void aLendersThresholdBindsItsRangeAndItsTermsCountOnlyWhileBothDisksAgree() throws IOException {
+        SiteId east = new SiteId("east");
+        Disks disks = new Disks(root);
+        try (SiteStore store = open()) {
+            store.linking()
+                    .adopt(east, LinkWire.Terms.newBuilder().setThreshold(60).build());
+            disks.copy(disks.marks(), root.resolve("old"));
+            store.linking()
+                    .adopt(
+                            east,
+                            LinkWire.Terms.newBuilder()
+                                    .setThreshold(500)
+                                    .addAnalysts("*")
+                                    .addDatasets("*")
+                                    .build());
+            assertThatThrownBy(() -> link(store, "east", IntStream.range(0, 400)))
+                    .hasMessageContaining("at least 500");
+            link(store, "east", IntStream.range(0, 700));
+        }
+        try (SiteStore store = open()) {
+            assertThat(objectionIn(store)).isEmpty();
+        }
+        disks.copy(root.resolve("old"), disks.marks());
+        try (SiteStore store = open()) {
+            assertThat(objectionIn(store)).contains(Refusal.LINK_PENDING);
+        }
+    }
+
+    private static Optional<Refusal> objectionIn(SiteStore store) {
+        return store.linking().terms().objectionTo(new AnalystId("ada"), Set.of(), store.current(), Set.of(BUREAU));
     }
 
     private static RowHistory historyIn(SiteStore store) {

@@ -240,6 +240,42 @@ class RollingBookTest {
         assertThat(site.store.current().version()).isEqualTo(first);
     }
 
+    /** Without kept versions the one that answered in January is gone, and the view closes. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void goingBackWithdrawsTheLaterExportFromEveryViewAlsoAfterARestart(int kept) throws IOException {
+        site.start(book).store.keepOldVersions(kept);
+        add(1000).forEach((key, row) -> row[SEX] = key < 4010 ? 2 : 0);
+        site.publish(book);
+        add(2000);
+        site.publish(book);
+        site.store.upkeep(0);
+        assertThat(site.rowsFor("sex")).isEqualTo(7000);
+
+        site.publish(book.headMap(5000L));
+        site.close();
+        site.start(book);
+
+        assertThat(site.rowsFor("sex")).isEqualTo(kept > 0 ? 4000 : 5000);
+        assertThat(site.state()).contains(kept > 0 ? "by sex: still serving" : "by sex: closed");
+    }
+
+    @Test
+    void aViewThatWaitsIsDatedByTheVersionThatAnswersItBesideTheOthers() throws IOException {
+        site.startFromFile(book).store.publish(PublishRequest.dating(dayOf(1)));
+        add(1000).forEach((key, row) -> row[SEX] = key < 4010 ? 2 : 0);
+        site.publish(book, REPLACE_WITH_DROPS, 2);
+        add(1000).forEach((key, row) -> row[RollingSite.YEAR] = key < 5010 ? 0 : 2);
+        assertThat(site.publish(book, REPLACE_WITH_DROPS, 3)).contains("by year: still serving 2025-02-28");
+
+        assertThat(site.rowsFor("year", "sex")).isEqualTo(4000);
+        assertThat(site.store
+                        .freshnessOf(site.store.current().version())
+                        .get(Disks.LOANS)
+                        .byView())
+                .isEqualTo(Map.of("all", dayOf(3), "year", dayOf(1), "sex", dayOf(3)));
+    }
+
     @Test
     void aSiteThatAdmitsAnyScriptServesAtOnce() throws IOException {
         site.needsApprovals = false;

@@ -41,7 +41,11 @@ final class RollingSite implements AutoCloseable, Declarations {
 
     /** @param first read only if the site is new */
     RollingSite start(SortedMap<Long, double[]> first) throws IOException {
-        store = SiteStore.open(settings(), Map.of(Disks.LOANS, sourceOf(first)));
+        return start(sourceOf(first));
+    }
+
+    RollingSite start(RowSource first) throws IOException {
+        store = SiteStore.open(settings(), Map.of(Disks.LOANS, first));
         return this;
     }
 
@@ -127,7 +131,7 @@ final class RollingSite implements AutoCloseable, Declarations {
         return versionFor(declared).tables().get(Disks.LOANS).rows();
     }
 
-    private static RowSource sourceOf(SortedMap<Long, double[]> rows) {
+    static RowSource sourceOf(SortedMap<Long, double[]> rows) {
         return RowSource.of(Schema.numeric(COLUMNS), sink -> {
             for (Map.Entry<Long, double[]> row : rows.entrySet()) {
                 sink.accept(row.getKey(), row.getValue(), 0);
