@@ -605,6 +605,11 @@
 - [8805](8805-noise-on-a-hessians-diagonal.md) The noise on a joined Hessian's diagonal
 - [8940](8940-a-joined-fit-errs-along-its-weak-axes.md) A joined fit errs along its weak axes
 - [8970](8970-a-joined-fit-can-be-returned-wrong.md) A joined fit can be returned wrong in its ninth digit *(record)*
+- [9504](9504-WA4-folds-that-a-name-did-not-tell.md) WA4: a kept product had other folds than its name said
+- [9505](9505-WA10-a-linked-rows-fold-follows-its-borrower.md) WA10: loans changed folds when others left
+- [9506](9506-LK11-a-withdrawn-lender-stops-exchanging.md) LK11: withdrawing an opt-in did not end a running job
+- [9508](9508-J11-a-hessians-noise-is-stated.md) J11: a joined fit's standard errors were returned wrong
+- [9509](9509-J12-two-descents-agree-by-chance.md) J12: two descents agreed by chance
 
 ## Reading an owner's files (`import`)
 
@@ -667,6 +672,9 @@
 - [5203](5203-what-a-parquet-file-records.md) V1, V3, V4: what a Parquet file records, and DuckDB passes over
 - [5220](5220-a-second-look-at-totals-and-currencies.md) A second look at control totals and currencies *(record)*
 - [6100](6100-stored-amounts-keep-their-first-currency.md) Stored amounts keep their first currency
+- [9502](9502-WA5-borrowers-in-narrow-floats.md) WA5: borrowers in 32-bit floats met strangers' rows
+- [9503](9503-WA6-a-number-is-one-borrower.md) WA6: borrowers such as 3.10004109E8 matched nobody
+- [9513](9513-WA18-the-year-one.md) WA18: R's date 0001-01-01 was served as 2001-01-01
 
 ## A site's store and its versions (`store`)
 
@@ -719,6 +727,8 @@
 - [3906](3906-T38-a-flipped-digit-in-the-served-ranges.md) T38: A flipped digit in the served ranges refused every masked product
 - [7000](7000-rolling-books.md) A version serves once it has cover, and each view has its own
 - [8100](8100-a-version-serves-some-cuts.md) A version serves some of a view's cuts
+- [9511](9511-ER9-two-datasets-of-a-book-share-a-column.md) ER9: a column that two datasets share blocked an erasure
+- [9512](9512-LO1-the-folder-of-tables-was-not-synced.md) LO1: a confirmed publication was not durable on the state disk
 
 ## Spark workers (`workers`)
 
@@ -734,6 +744,8 @@
 - [0242](0242-predicted-loops-at-scale.md) Predicted loops at scale, and a stall
 - [1900](1900-do-sixteen-workers-scale.md) Do sixteen workers scale? *(record)*
 - [2607](2607-M7-kept-versions-fill-the-workers.md) M7: Kept versions filled the workers, and deleted blocks stayed there
+- [9500](9500-WA15-a-worker-marks-gaps-for-itself.md) WA15: a site with workers dropped the columns that have gaps
+- [9507](9507-ER8-a-worker-keeps-rows-on-a-lease.md) ER8: an erased row stayed on the workers while the master was down
 
 ## Jobs, links and the API (`jobs`)
 
@@ -832,6 +844,7 @@
 - [8501](8501-a-busy-leader-of-100-sites.md) A busy leader of 100 sites
 - [8950](8950-a-step-whose-lease-the-site-ends.md) A step whose lease the site ends
 - [8951](8951-the-residuals-39-round-trips.md) The residual's 39 round trips
+- [9501](9501-WA13-a-shared-sum-is-never-reset.md) WA13: a failed merge emptied a sum that other jobs shared
 
 ## The ledger and its replicas (`ledger`)
 
@@ -993,6 +1006,7 @@
 - [3907](3907-M13-an-upgrade-step-left-a-revoked-key-in.md) M13: An upgrade step left a revoked key in
 - [4254](4254-M24-doctor-passed-beside-a-refused-leader.md) M24: `doctor` passed at the followers of a leader that served nothing
 - [8802](8802-an-old-client-on-new-sites.md) The client and policy of 0.3.0, on a new cluster *(record)*
+- [9514](9514-LK13-a-sign-in-kept-a-name-of-the-token-file.md) LK13: a sign-in kept a name for which a token was issued later
 
 ## Tests and reviews (`testing`)
 

@@ -17,6 +17,9 @@ final class MissingMarks {
 
     private static final Pattern WHOLE_AS_FLOAT = Pattern.compile("-?\\d+\\.0{1,2}");
 
+    /** R writes the mark 0001-01-01 as 1-01-01. */
+    private static final Pattern ZEROS_OF_A_YEAR = Pattern.compile("^(?=\\d{4}-\\d\\d-\\d\\d)0{1,3}");
+
     private final Format format;
     private final Set<String> texts;
 
@@ -25,7 +28,10 @@ final class MissingMarks {
 
     MissingMarks(Format format) {
         this.format = format;
-        this.texts = format.missing().stream().map(MissingMarks::plain).collect(Collectors.toSet());
+        this.texts = format.missing().stream()
+                .flatMap(mark -> Stream.of(mark, ZEROS_OF_A_YEAR.matcher(mark).replaceFirst("")))
+                .map(MissingMarks::plain)
+                .collect(Collectors.toSet());
     }
 
     /** Whether a cell of any kind is spelt as a mark. pandas writes 9999 as 9999.0, among codes and flags too. */

@@ -120,10 +120,13 @@ record WrittenDate(String year, int month, int day, boolean open, String time) {
     /** Days since 1970-01-01, or NaN if there is no such day or time. */
     double days(Format format) throws BadCell {
         DateOrder order = format.dates() == null ? order().orElse(null) : format.dates();
-        if (open && order == null && day != month) {
+        String say = Format.advice("dates", "\"day-first\" or \"month-first\"");
+        if (open && order == null && year.length() == 2) {
             throw new BadCell(
-                    "has a date in which either the day or the month may come first",
-                    "To say which, " + Format.advice("dates", "\"day-first\" or \"month-first\""));
+                    "has a date in which the day, the month or the year may come first",
+                    "If it is the year, write that with four digits. Otherwise " + say);
+        } else if (open && order == null && day != month) {
+            throw new BadCell("has a date in which either the day or the month may come first", "To say which, " + say);
         }
         boolean swapped = open && order == DateOrder.MONTH_FIRST;
         try {

@@ -81,6 +81,7 @@ class CellsTest {
             01/02/2024              |            | "dates"
             13/01/2024;01/13/2024   | 01/02/2024 | "dates"
             31-JAN-24               |            | "first_year"
+            2024-01-31              | 1-01-01    | If it is the year
             Jan-24                  |            | "first_year"
             12.5%                   |            | "percent"
             @.5 kg                  |            | "units"
@@ -92,6 +93,15 @@ class CellsTest {
     void aCellThatLeavesADoubtIsRefusedWithItsRemedy(String usual, String other, String remedy) {
         assertThatThrownBy(() -> drafted((usual + (other == null ? "" : ";" + other)).split(";", -1)))
                 .hasMessageContainingAll("column 'x'", "in line", remedy);
+    }
+
+    @Test
+    void aMarkInTheYearOneIsMissingAsRWritesIt() throws IOException {
+        write(folder.resolve("loans.schema.json"), "{\"columns\": [{\"name\": \"x\", \"kind\": \"date\"}]}");
+        write(folder.resolve("loans.format.json"), "{\"missing\": [\"0001-01-01\"], \"first_year\": 1950}");
+        write(folder.resolve("loans.csv"), "x\n1970-01-03\n1-01-01\n");
+
+        assertThat(Export.in(folder).rows().values()).containsExactly(List.of(2.0), List.of(Double.NaN));
     }
 
     @Test

@@ -36,6 +36,9 @@ final class SubjectBindings {
         if (!provider.subjects().getOrDefault(name, subject).equals(subject)) {
             throw taken(provider, name, subject);
         }
+        if (!provider.subjects().containsKey(name) && !provider.isGiven(name) && issued.mayName(name)) {
+            throw taken(provider, name, subject);
+        }
         // A provider may give each client other subjects.
         String key = "subjects/%s %s %s".formatted(name, provider.issuer(), provider.clientId());
         byte[] wanted = subject.getBytes(StandardCharsets.UTF_8);
@@ -56,14 +59,12 @@ final class SubjectBindings {
         }
     }
 
-    /** By an issued token, or by an account that signed in at another provider or through another client. */
+    /** By an account that signed in at another provider or through another client. */
     private boolean isHeldOtherwise(OpenIdProvider provider, String name, byte[] subject) {
         String anywhere = "subjects/" + name + " ";
-        if (ledger.valuesWithPrefix(anywhere).isEmpty()) {
-            return !provider.isGiven(name) && issued.mayName(name);
-        }
-        return ledger.valuesWithPrefix(anywhere + provider.issuer() + " ").values().stream()
-                .noneMatch(bound -> Arrays.equals(bound, subject));
+        return !ledger.valuesWithPrefix(anywhere).isEmpty()
+                && ledger.valuesWithPrefix(anywhere + provider.issuer() + " ").values().stream()
+                        .noneMatch(bound -> Arrays.equals(bound, subject));
     }
 
     private byte[] boundUnder(String key) {

@@ -37,6 +37,7 @@ import org.larkspur.algebra.Sha256;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.coordinator.Analyst;
 import org.larkspur.coordinator.Coordinators;
+import org.larkspur.testing.KnownIssue;
 
 /** Tokens that a real provider would not give out. {@code test_sign_in.py} signs in at one. */
 class TokensTest {
@@ -188,6 +189,28 @@ class TokensTest {
         assertThat(tokens.ownerOf(signed(claims().claim("email", "ada"), key))).isPresent();
         configure(false, Map.of());
         assertThat(tokens.ownerOf(signed(claims(), key))).contains(ADA);
+    }
+
+    @Test
+    void norDoesItKeepANameForWhichATokenIsIssuedLater() throws JOSEException, IOException {
+        configure("larkspur", "*", false, Map.of());
+        assertThat(tokens.ownerOf(signed(claims().claim("email", "zoe"), key))).isPresent();
+
+        cluster.admit("zoe");
+
+        assertRejected(claims().claim("email", "zoe"), 403);
+    }
+
+    @Test
+    @KnownIssue(
+            value = "HA16: one account is two analysts if the case of its domain changes",
+            symptom = "the same analyst")
+    void theCaseOfADomainMakesNoOtherAnalyst() throws JOSEException {
+        assertThat(tokens.ownerOf(signed(claims(), key))).contains(ADA);
+
+        assertThat(tokens.ownerOf(signed(claims().claim("email", ADA.name().replace("@bank", "@Bank")), key)))
+                .as("the same analyst")
+                .contains(ADA);
     }
 
     @Test

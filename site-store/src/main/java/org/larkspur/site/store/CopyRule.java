@@ -2,11 +2,16 @@ package org.larkspur.site.store;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.larkspur.algebra.catalog.Column;
+import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.ingest.ImportException;
 import org.larkspur.site.store.Publication.Part;
 
@@ -21,6 +26,13 @@ record CopyRule(StoreSettings settings, TableDirectory directory) {
     /** Unrelated columns differ in about one row for every two values that they take, so flags can nearly agree by chance. */
     private static final int VALUES_FOR_A_DIFFERENCE = 8;
 
+    /** @param values about how many different ones the column has */
+    private record Difference(long rows, long values) {
+        boolean isFew(int threshold) {
+            return rows > 0 && rows < threshold && VALUES_FOR_A_DIFFERENCE * rows < values;
+        }
+    }
+
     void check(Optional<Publication> last, Publication next) throws IOException {
         if (!settings.needsApprovals().getAsBoolean()) {
             return;
@@ -32,7 +44,7 @@ record CopyRule(StoreSettings settings, TableDirectory directory) {
                     .isEmpty()) {
                 for (Part other : others) {
                     if (!other.dataset().equals(part.dataset())) {
-                        compare(part, other);
+                        compare(part, other, last.flatMap(before -> twinOf(other, part.dataset(), before, next)));
                     }
                 }
                 others.add(part);
@@ -40,17 +52,59 @@ record CopyRule(StoreSettings settings, TableDirectory directory) {
         }
     }
 
-    private void compare(Part part, Part other) throws IOException {
+    /**
+     * The dataset's own table of before, if the other is an old table of the same book and is replaced too. Where those two agree,
+     * the rule between versions judges the change, and lets it wait.
+     */
+    private Optional<Part> twinOf(Part other, DatasetName dataset, Publication before, Publication next) {
+        boolean replaced = before.ownParts().contains(other)
+                && next.part(other.dataset())
+                        .filter(now -> !now.table().equals(other.table())
+                                && haveSameKeys(now, next.part(dataset).orElseThrow()))
+                        .isPresent();
+        return before.part(dataset).filter(own -> replaced && haveSameKeys(own, other));
+    }
+
+    private boolean haveSameKeys(Part one, Part other) {
+        return directory.table(one.table()).hasKeys()
+                && directory
+                        .table(one.table())
+                        .keys()
+                        .equals(directory.table(other.table()).keys());
+    }
+
+    private void compare(Part part, Part other, Optional<Part> twin) throws IOException {
+        SequencedMap<String, Difference> differences = differencesOf(part, other);
+        int threshold = settings.threshold().getAsInt();
+        differences.values().removeIf(difference -> !difference.isFew(threshold));
+        if (twin.isPresent() && !differences.isEmpty()) {
+            differencesOf(twin.get(), other).forEach((column, before) -> {
+                if (before.rows == 0) {
+                    differences.remove(column);
+                }
+            });
+        }
+        if (!differences.isEmpty()) {
+            Map.Entry<String, Difference> few = differences.firstEntry();
+            throw new ImportException(
+                    "TOO_FEW_ROWS: column '%s' of dataset '%s' differs from that of '%s' in %d rows, which two answers could be subtracted to show. It must differ in none, or in at least %d. Leave one of the datasets out, or put that column under 'skip' in one"
+                            .formatted(few.getKey(), part.dataset(), other.dataset(), few.getValue().rows, threshold));
+        }
+    }
+
+    /** Of the columns that jobs can read in both. Empty if the numbers of rows alone tell the tables apart. */
+    private SequencedMap<String, Difference> differencesOf(Part part, Part other) throws IOException {
         SegmentedTable one = directory.table(part.table());
         SegmentedTable two = directory.table(other.table());
         int threshold = settings.threshold().getAsInt();
-        List<String> names = one.schema().names().stream()
+        List<String> names = BorrowerColumns.without(one.schema()).names().stream()
                 .filter(Set.copyOf(two.schema().names())::contains)
                 .toList();
+        SequencedMap<String, Difference> differences = new LinkedHashMap<>();
         if (names.isEmpty()
                 || Math.abs(one.rows() - two.rows()) >= threshold
                 || Math.min(one.rows(), two.rows()) < threshold) {
-            return;
+            return differences;
         }
         int[][] surplus = new int[names.size()][Math.min(MOST_BUCKETS, COUNTERS / names.size())];
         count(one, names, surplus, 1);
@@ -64,13 +118,10 @@ record CopyRule(StoreSettings settings, TableDirectory directory) {
                     .filter(rows -> rows > 0)
                     .asLongStream()
                     .sum();
-            long differing = Math.max(added, added + two.rows() - one.rows());
-            if (differing > 0 && differing < threshold && VALUES_FOR_A_DIFFERENCE * differing < values[col]) {
-                throw new ImportException(
-                        "TOO_FEW_ROWS: column '%s' of dataset '%s' differs from that of '%s' in %d rows, which two answers could be subtracted to show. It must differ in none, or in at least %d. Leave one of the datasets out, or put that column under 'skip' in one"
-                                .formatted(names.get(col), part.dataset(), other.dataset(), differing, threshold));
-            }
+            differences.put(
+                    names.get(col), new Difference(Math.max(added, added + two.rows() - one.rows()), values[col]));
         }
+        return differences;
     }
 
     private static void count(SegmentedTable table, List<String> names, int[][] buckets, int sign) throws IOException {

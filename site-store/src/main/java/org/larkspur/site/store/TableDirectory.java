@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -121,15 +120,13 @@ final class TableDirectory implements AutoCloseable {
         return new TableDraft(Files.createTempDirectory(draftFolder(), "table"));
     }
 
-    /** Syncing is not needed for safety. It is done so that the writing does not hold up the boundary log's syncs later. */
     void install(TableDraft draft, SegmentId id) throws IOException {
         TableFile present = mapped.get(id);
         if (present != null && present.isWhole()) {
             return;
         }
-        Files.createDirectories(tables);
-        Durable.sync(draft.cells(id));
-        Files.move(draft.cells(id), pathOf(id), StandardCopyOption.ATOMIC_MOVE);
+        Durable.createFolder(tables);
+        Durable.move(draft.cells(id), pathOf(id));
         if (present != null) {
             throw new IOException(pathOf(id) + " was damaged, and has been replaced. Try again once the site is ready");
         } else if (find(id).isEmpty()) {
@@ -138,7 +135,7 @@ final class TableDirectory implements AutoCloseable {
     }
 
     void keep(SegmentList list) throws IOException {
-        Files.createDirectories(lists);
+        Durable.createFolder(lists);
         list.keepAt(pathOf(list.id()));
         listed.put(list.id(), list);
     }

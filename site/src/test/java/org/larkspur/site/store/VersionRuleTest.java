@@ -21,6 +21,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.ingest.SchemaFile;
 import org.larkspur.testing.KnownIssue;
+import org.larkspur.testing.Syncs;
 
 /** Versions in which every row differs, though only a few borrowers' values do. */
 class VersionRuleTest {
@@ -108,6 +109,28 @@ class VersionRuleTest {
             store.publish(
                     Map.of(CLEAN, table("a b", SAME_KEYS, 50), new DatasetName("same"), table("a", SAME_KEYS, 0)));
             assertThat(store.current().tables()).hasSize(3);
+        }
+    }
+
+    @Test
+    void aSmallChangeToAColumnThatTwoDatasetsOfOneBookShareWaits() throws Exception {
+        RowSource book = Disks.rows(LongStream.range(0, ROWS), Math::sin);
+        RowSource longer = Disks.rows(LongStream.range(0, ROWS + 20), Math::sin);
+        try (SiteStore store = SiteStore.open(underApprovals(), Map.of(Disks.LOANS, book, CLEAN, book))) {
+            assertThatThrownBy(() -> store.publish(Map.of(CLEAN, longer))).hasMessageContaining("TOO_FEW_ROWS");
+
+            store.publish(Map.of(Disks.LOANS, longer, CLEAN, longer));
+
+            assertThat(store.current().tables().values()).allMatch(table -> table.rows() == ROWS);
+        }
+    }
+
+    @Test
+    void aPublicationSyncsTheFolderOfItsTables() throws Exception {
+        Disks disks = new Disks(root);
+        try (SiteStore store = disks.open(table("a", SAME_KEYS, 0))) {
+            assertThat(Syncs.during(() -> publish(store, table("a", SAME_KEYS, 60))))
+                    .contains(disks.state().resolve("tables"));
         }
     }
 
