@@ -96,7 +96,6 @@ final class LinkCalls implements AutoCloseable {
                         dropTags();
                     }
                     if (terms.policy.sharingWith(partner).isPresent() && holds(terms)) {
-                        linking.keepers().add(partner);
                         call(terms);
                     } else if (terms.policy.sharingWith(partner).isEmpty()
                             && linking.keepers().has(partner)
@@ -158,6 +157,7 @@ final class LinkCalls implements AutoCloseable {
                                             terms.policy, site.policy().approvals())))
                             .build());
             LinkWire.Wants wants = session.hear(LinkWire.Wants.getDefaultInstance());
+            linking.keepers().add(partner);
             for (LinkWire.Wants.Want want : wants.getWantsList()) {
                 String version = want.getEarlier().isEmpty() ? served.getLast() : want.getEarlier();
                 if (!served.contains(version)) {

@@ -169,7 +169,7 @@ class LinkTest {
         int stranger =
                 IntStream.of(BORROWERS).filter(KNOWN.negate()).findFirst().orElseThrow();
         awaitIdle(lender);
-        assertThat(partner.filesWithTheHashOf(stranger)).isNotEmpty();
+        assertThat(partner.filesWithTheHashOf(person)).isNotEmpty();
         partner.close();
         lender.close();
         lender.adopt("\"shares_borrowers_with\": {}");
@@ -178,7 +178,7 @@ class LinkTest {
 
         await(() -> !lender.store.linking().keepers().has(CREDIT));
         assertThat(partner.store.current().isLinked(BUREAU)).isFalse();
-        assertThat(partner.filesWithTheHashOf(stranger)).isEmpty();
+        assertThat(partner.filesWithTheHashOf(person)).isEmpty();
 
         lender.adopt(sharing("open"));
         awaitLinkOf(BORROWERS, KNOWN);

@@ -1,14 +1,19 @@
 package org.larkspur.masked;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -24,7 +29,6 @@ import org.larkspur.site.policy.PolicyFile;
 import org.larkspur.site.store.Secret;
 import org.larkspur.site.store.SiteStore;
 import org.larkspur.site.store.StoreSettings;
-import org.larkspur.site.store.Traces;
 
 /** A real site short of its gateway, with one dataset of people who are known by their numbers. It can be stopped and started again. */
 final class LinkingSite implements AutoCloseable {
@@ -89,8 +93,22 @@ final class LinkingSite implements AutoCloseable {
         store.erase(Map.of(dataset, rowsOf(people)));
     }
 
+    /** Not among the cells of tables, which are compressed. */
     List<Path> filesWithTheHashOf(int person) throws IOException {
-        return Traces.in(List.of(root.resolve("state"), root.resolve("marks")), Traces.hashOf(person), _ -> true);
+        byte[] hash = ByteBuffer.allocate(Long.BYTES)
+                .putLong(BorrowerHash.ofKey(person).high())
+                .array();
+        List<Path> found = new ArrayList<>();
+        for (String disk : List.of("state", "marks")) {
+            try (Stream<Path> files = Files.walk(root.resolve(disk))) {
+                for (Path file : files.filter(Files::isRegularFile).toList()) {
+                    if (Files.readString(file, ISO_8859_1).contains(new String(hash, ISO_8859_1))) {
+                        found.add(file);
+                    }
+                }
+            }
+        }
+        return found;
     }
 
     Path logFolder() {

@@ -258,6 +258,10 @@ public enum Refusal implements Answer {
                         name(), names.getFirst(), names.subList(1, names.size()), isOfTheSite, List.of())));
     }
 
+    public boolean isCauseOf(LarkspurException failure) {
+        return failure.refusal().filter(detail -> detail.rule().equals(name())).isPresent();
+    }
+
     public ErrorCode code() {
         return code;
     }

@@ -158,9 +158,7 @@ public final class Jobs implements Leadership, AutoCloseable {
         try {
             plan = explain(request);
         } catch (LarkspurException refusal) {
-            if (refusal.refusal()
-                    .filter(why -> why.rule().equals(Refusal.LINK_PENDING.name()))
-                    .isEmpty()) {
+            if (!Refusal.LINK_PENDING.isCauseOf(refusal)) {
                 throw refusal;
             }
             String note = "The job was accepted while a link was being made, and is planned once it has been.";

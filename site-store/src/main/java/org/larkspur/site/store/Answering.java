@@ -68,16 +68,18 @@ record Answering(List<Publication> held) {
     }
 
     /**
-     * Gives a table that follows these versions its record.
+     * Gives a table that follows these versions its record. One that is published again gets its own back. If it had none, the tables
+     * that came before it may answer.
      *
-     * @param remembered the tables that were published lately, each dataset's latest first
+     * @param known the parts of the held versions and then those that the site remembers, in each case the latest first
      */
-    Part recorded(Part part, List<Part> remembered) {
-        List<Part> sinceItsLast = remembered.stream()
+    Part recorded(Part part, List<Part> known) {
+        List<Part> own = known.stream()
                 .filter(old -> old.dataset().equals(part.dataset()))
-                .dropWhile(old -> !old.table().equals(part.table()))
                 .toList();
-        if (sinceItsLast.isEmpty()) {
+        List<TableId> tables = own.stream().map(Part::table).toList();
+        int latest = tables.indexOf(part.table());
+        if (latest < 0) {
             List<Publication> allowed = on(List.of(part.dataset())).held;
             return beside(
                     part,
@@ -85,10 +87,10 @@ record Answering(List<Publication> held) {
                             .filter(allowed::contains)
                             .flatMap(version -> version.part(part.dataset()).stream()));
         }
-        List<String> before = sinceItsLast.getFirst().covers().beside();
-        boolean stays = held.getLast().part(part.dataset()).stream()
-                .anyMatch(old -> old.table().equals(part.table()));
-        return stays || !before.isEmpty() ? part.withBeside(before) : beside(part, sinceItsLast.stream());
+        List<String> before = own.get(latest).covers().beside();
+        return latest == 0 || !before.isEmpty()
+                ? part.withBeside(before)
+                : beside(part, own.stream().skip(tables.lastIndexOf(part.table())));
     }
 
     static Part beside(Part part, Stream<Part> earlier) {

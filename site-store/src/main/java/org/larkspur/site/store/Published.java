@@ -45,7 +45,7 @@ public record Published(DataVersion version, String summary) {
         if (!strays.isEmpty()) {
             lines.add("Not read: " + String.join(", ", strays));
         }
-        ready.lack().ifPresent(_ -> lines.add(WAITS));
+        ready.lack().filter(_ -> !ready.erasure().isAny()).ifPresent(_ -> lines.add(WAITS));
         views.forEach(view -> lines.add(view.line()));
         return new Published(served, String.join("\n", lines));
     }

@@ -76,6 +76,22 @@ class CountErasuresTest implements Declarations {
     }
 
     @Test
+    void goingBackToOneOfItsVersionsWithdrawsTheLaterRows() throws IOException {
+        try (SiteStore store = open("north")) {
+            store.keepOldVersions(2);
+            Path wrong = loans(1, 1200);
+            Files.writeString(
+                    wrong.resolve("loans.csv"),
+                    Files.readString(wrong.resolve("loans.csv")).replaceAll("(?m)^(11..,\\d+),0$", "$1,2"));
+            store.publish(wrong);
+            assertThat(rowsByTerm(store)).isEqualTo(1199);
+
+            store.publish(PublishRequest.of(loans(1, 800), PublishRequest.Mode.REPLACE_WITH_DROPS));
+            assertThat(rowsByTerm(store)).isEqualTo(599);
+        }
+    }
+
+    @Test
     void aPartnerKeepsItsVersionAndTheRangeOfEachView() throws IOException {
         try (SiteStore store = open("credit")) {
             store.linking().follow(NORTH, lent);

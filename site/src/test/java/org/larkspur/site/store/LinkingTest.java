@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,7 @@ import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.ingest.RowSource;
@@ -315,6 +317,29 @@ class LinkingTest {
             assertThat(store.current().links().lacksRangeFor(Set.of(east), Set.of(BUREAU)))
                     .isTrue();
             assertThatThrownBy(() -> link(store, "east", IntStream.of(fifty))).hasMessageContaining("only 49 people");
+        }
+    }
+
+    /** The person has left the partner's rows before, and the range waits for a private match with its earlier rows. */
+    @Test
+    void aPartnersErasureLeavesAPrivateRangeNeitherThePersonsCellsNorItsHash() throws IOException {
+        Disks disks = new Disks(root);
+        List<Path> both = List.of(disks.state(), disks.marks());
+        Set<Long> traces = new HashSet<>(Traces.hashOf(7));
+        traces.add(Double.doubleToLongBits(7.123));
+        try (SiteStore store = SiteStore.open(
+                settings(), Map.of(BUREAU, Borrowers.rows(IntStream.range(0, 900), person -> person + 0.123)))) {
+            try (Pin pin = store.pinCurrent()) {
+                link(store, "north", IntStream.range(0, 500), store.linking().peopleOf(pin, BUREAU));
+            }
+            Map<DatasetName, RowSource> fewer =
+                    Map.of(BUREAU, Borrowers.rows(IntStream.range(100, 900), person -> person + 0.123));
+            store.publish(fewer);
+            store.upkeep(0);
+            assertThat(Traces.in(both, traces, _ -> true)).isNotEmpty();
+
+            store.erase(fewer);
+            assertThat(Traces.in(both, traces, _ -> true)).isEmpty();
         }
     }
 
