@@ -1,5 +1,6 @@
 """Small clusters, and a limit on each test's time."""
 
+import functools
 import os
 import signal
 from contextlib import ExitStack, contextmanager
@@ -8,6 +9,7 @@ import pytest
 
 from ...harness.cluster import running_cluster
 from . import tables
+from .books import Consortium
 
 MOST_SECONDS = 210
 
@@ -57,3 +59,10 @@ def shared(_unharmed):
     """One cluster on `tables`, for the tests that change nothing."""
     with time_limit():
         yield _unharmed
+
+
+@pytest.fixture
+def consortium(tmp_path, start, monkeypatch):
+    """Takes the policy's departures from the library's, each site's rows, and the options of `cluster up`."""
+    monkeypatch.setenv("LARKSPUR_WARM_UP", "off")
+    return functools.partial(Consortium, tmp_path, start)
