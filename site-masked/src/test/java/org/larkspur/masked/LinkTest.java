@@ -166,8 +166,7 @@ class LinkTest {
     void aLenderThatWithdrawsHasItsRangeDeletedOnceThePartnerIsBack() throws Exception {
         start(BORROWERS, "open", Integer.MAX_VALUE);
         awaitLinkOf(BORROWERS, KNOWN);
-        int stranger =
-                IntStream.of(BORROWERS).filter(KNOWN.negate()).findFirst().orElseThrow();
+        int person = IntStream.of(BORROWERS).filter(KNOWN).findFirst().orElseThrow();
         awaitIdle(lender);
         assertThat(partner.filesWithTheHashOf(person)).isNotEmpty();
         partner.close();
