@@ -155,7 +155,7 @@ final class Pinning {
             // A site that has just announced itself must be on the lists that go with the request.
             hub.holders().include(sites);
             Wire.Open open = requestTo(sites);
-            SortedMap<SiteId, SiteReply.Outcome> outcomes = ask(sites, open, resumed);
+            Map<SiteId, SiteReply.Outcome> outcomes = ask(sites, open, resumed);
             outcomes.forEach((site, outcome) -> {
                 switch (outcome) {
                     case SiteReply.Opened(
@@ -191,10 +191,10 @@ final class Pinning {
     }
 
     /** A site that has opened the attempt gives the same answer again. */
-    private SortedMap<SiteId, SiteReply.Outcome> ask(
-            Set<SiteId> sites, Wire.Open open, Map<SiteId, DataVersion> resumed) throws InterruptedException {
+    private Map<SiteId, SiteReply.Outcome> ask(Set<SiteId> sites, Wire.Open open, Map<SiteId, DataVersion> resumed)
+            throws InterruptedException {
         while (true) {
-            SortedMap<SiteId, SiteReply.Outcome> outcomes = trips.make(
+            Map<SiteId, SiteReply.Outcome> outcomes = trips.make(
                             sites, (site, stamp, _, _) -> message(open, site, stamp, resumed.get(site)))
                     .outcomes();
             List<SiteId> refusing = sites.stream()

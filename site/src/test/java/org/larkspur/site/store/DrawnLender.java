@@ -118,7 +118,9 @@ final class DrawnLender implements AutoCloseable {
             int side = pattern == 3 ? 1 : random.nextInt(2);
             int year = hasPeriods && pattern > 0 ? Math.min(PERIODS, 2 + month) : 2 * side;
             int sex = pattern == 1 ? (row == 0 ? 1 - side : side) : pattern == 2 && row > 1 ? 0 : random.nextInt(2);
-            book.put(nextKey++, new double[] {random.nextInt(1 << 30) + 0.5, year, 2 * sex, random.nextInt(3) / 2});
+            book.put(
+                    nextKey++,
+                    new double[] {random.nextInt(1 << 30) + 0.5, year, 2 * sex, random.nextInt(3) == 2 ? 1 : 0});
         }
     }
 
