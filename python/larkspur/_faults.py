@@ -117,6 +117,11 @@ def warn(variable: Variable, problem: str, detail: str) -> None:
             f"the gaps of '{variable.name}' are filled with {edge_text(float(detail), variable.kind)}: some lender has "
             'only a few of them, and takes no other fill. Give impute="fixed" to accept that without this warning.'
         )
+    elif problem == "has a few gaps that the model treats otherwise":
+        _arguments.warn(
+            f"exact measures are withheld: some lender lacks '{variable.name}' in only a few of these rows, and the model "
+            "gives them another fill or bin than a new fit would. Fit it again on today's rows, with the same `where`."
+        )
     elif problem == "has a rare value":
         _arguments.warn(
             f"'{variable.name}' has only one bin, since more would single out the handful of rows with a rare value "

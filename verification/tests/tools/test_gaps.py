@@ -6,10 +6,10 @@ import larkspur
 import numpy as np
 import pandas as pd
 import pytest
-from larkspur import LogisticRegression, errors
+from larkspur import LogisticRegression, Ridge, errors
 
 from ...harness.cluster import running_cluster
-from .test_library import POLICY
+from .books import LIBRARY
 
 ROWS = 8000
 
@@ -27,6 +27,9 @@ def _books():
     risk = 1 / (1 + np.exp(2 + (np.where(lacks["score"], 560, score) - 650) / 70))
     loans["bad"] = 1 * (random.random(ROWS) < np.where(lacks["job"], 0.3, risk * np.where(loans.job == "teacher", 0.2, 1)))
     loans["job"] = loans.job.mask(lacks["job"])
+    loans["term"] = np.where(row % 4 == 0, "short", "long")
+    loans["income"] = random.lognormal(10, 0.4, ROWS).round(2)
+    loans["fee"] = np.where((row == 0) | (row % 8 == 1), np.nan, random.gamma(3, 10, ROWS).round(2))
     return loans, pd.DataFrame({"score": np.where(lacks["score"], np.nan, score)})
 
 
@@ -39,7 +42,7 @@ def client(tmp_path_factory):
     for file, rows in {"north/loans": LOANS[: ROWS // 2], "south/loans": LOANS[ROWS // 2 :], "bureau/bureau": BUREAU}.items():
         (folder / "data" / file).parent.mkdir(parents=True)
         rows.to_csv(folder / "data" / f"{file}.csv", index_label="key")
-    (folder / "policy.json").write_text(json.dumps(POLICY | {"segments": {}}))
+    (folder / "policy.json").write_text(json.dumps(LIBRARY))
     with running_cluster(folder / "run", folder / "data", rtt_ms=0, policy=folder / "policy.json") as cluster:
         yield larkspur.connect(cluster.folder)
         assert cluster.failed_audits() == {}
@@ -63,3 +66,10 @@ def test_gaps_keep_their_bin_when_the_last_other_has_too_few_defaults(client, da
     table = client.woe(dataset, values.name, "loans.bad").table
     assert len(table) > 2
     assert table.loc["(missing)", ["count", "events"]].tolist() == [values.isna().sum(), LOANS.bad[values.isna()].sum()]
+
+
+def test_a_models_own_fill_is_not_summed_over_a_segment_with_one_gap(client):
+    model = Ridge(client=client).fit("loans", "income", ["fee"])
+    assert np.isfinite(model.validate("loans", "income").rmse)
+    with pytest.warns(UserWarning, match="exact measures are withheld: some lender lacks 'fee'"):
+        assert np.isnan(model.validate("loans", "income", where='term == "short"').rmse)
