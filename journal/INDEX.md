@@ -431,6 +431,8 @@
 - [8002](8002-K73-J9-changed-defaults-and-a-partner.md) The secret count knows a version's new loans, but not its other changes *(record)*
 - [8804](8804-rare-levels-keep-their-host.md) Rare levels keep their host
 - [8900](8900-a-check-of-segments-and-bands.md) A check of the rules for segments and for a score's bands *(record)*
+- [9402](9402-LK4-two-fills-give-the-one-gap.md) LK4: Two fills gave the only borrower with a gap
+- [9403](9403-LK5-a-clip-and-bins-give-the-one-gap.md) LK5: Means by bins, less a clipped fit, gave the only borrower with a gap
 
 ## The library and the Python client (`library`)
 
@@ -540,6 +542,8 @@
 - [6602](6602-newton-with-withheld-blocks.md) Newton's steps, and standard errors, where blocks of the Hessian are withheld
 - [7200](7200-K19-fit-the-remainder.md) K19: fit the remainder, and guess nothing
 - [7800](7800-a-models-review.md) A model's review, without a new guard
+- [9400](9400-WA16-the-rarer-value-as-the-default-fill.md) WA16: The default fill was a column's rarer value
+- [9401](9401-WA8-gaps-joined-the-best-band.md) WA8: Borrowers whom the bureau lacks shared a bin with its best scores
 
 ## Partners' columns (`joins`)
 
