@@ -174,9 +174,9 @@ def test_no_bin_is_one_value_but_for_a_few_rows(client):
         ("pca_eigen", {"columns": "income, late ^ 2"}, "RARE_VALUE"),
         ("pca_eigen", {"columns": "income, sqrt(enquiries)"}, "RARE_VALUE"),
         ("correlation", {"columns": "income, finite(log(1 + late))"}, "RARE_VALUE"),
-        ("logistic_descent", {"columns": "arrears / income", "label": 'home == "boat"'}, "RARE_PAIR"),
+        ("logistic_descent", {"columns": "arrears / income", "label": 'home == "boat"'}, "SPARSE_FACTOR"),
         ("logistic_descent", {"columns": "arrears", "label": 'home != "boat"'}, "RARE_PAIR"),
-        ("prepare", {"columns": "home", "label": "arrears / income"}, "RARE_PAIR"),
+        ("prepare", {"columns": "home", "label": "arrears / income"}, "SPARSE_FACTOR"),
     ],
 )
 def test_a_site_denies_columns_that_single_out_one_of_its_rows(cluster, procedure, args, rule):
@@ -187,7 +187,7 @@ def test_a_site_denies_columns_that_single_out_one_of_its_rows(cluster, procedur
 
 
 def test_a_correlation_leaves_out_only_the_rare_pair(client):
-    found = client.correlation("loans", ["arrears / income", 'home != "boat"', "debt"])
+    found = client.correlation("loans", ["arrears", 'home != "boat"', "debt"])
     assert_array_equal(found.isna(), [[0, 1, 0], [1, 0, 0], [0, 0, 0]])
 
 

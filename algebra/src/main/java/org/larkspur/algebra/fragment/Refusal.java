@@ -174,6 +174,10 @@ public enum Refusal implements Answer {
             ErrorCode.POLICY_DENIED,
             "a logarithm, a root, a square or a divisor is of a column that has only a few different values, and a handful of rows with another value or a gap",
             "Use the stored column. Or ask the site's owner to pool its rare values, or to list your formula under 'derived' in the policy."),
+    SPARSE_FACTOR(
+            ErrorCode.POLICY_DENIED,
+            "a product or a ratio has a flag, or a column that is mostly 0, and the site's policy does not list it",
+            "Use the stored columns, or ask the site's owner to list your formula under 'derived' in the policy."),
     RARE_PAIR(
             ErrorCode.POLICY_DENIED,
             "a column that is mostly 0 shares only one or two rows with another column, or with the label",

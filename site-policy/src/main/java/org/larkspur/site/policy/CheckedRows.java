@@ -98,6 +98,7 @@ final class CheckedRows {
         return table != null
                 && findingsOn(table).read(RARITY.about(name, 0), () -> switch (rarity) {
                     case RareValue value -> value.isFoundIn(table, workspace);
+                    case SparseFactor factor -> factor.isFoundIn(table);
                     case RarePair pair -> pair.isFoundIn(table, workspace);
                 });
     }

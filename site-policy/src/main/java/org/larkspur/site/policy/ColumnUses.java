@@ -33,6 +33,8 @@ final class ColumnUses {
     }
 
     void inRatio(Variable numerator, Variable divisor) {
+        Stream.of(stored(numerator), stored(divisor))
+                .forEach(factor -> values.add(new SparseFactor(factor.dataset(), factor.index())));
         values.add(new RareValue(stored(divisor).dataset(), stored(divisor).index(), true));
         pairsBeside(stored(numerator)).numerators().add(stored(numerator).index());
     }
