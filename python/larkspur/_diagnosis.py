@@ -28,6 +28,7 @@ class Question:
     args: Mapping[str, Any]
     result: Result | None = None
     uneven: Sequence[Variable] = ()
+    lacks_labels: bool = False
 
     def unable(self, error: errors.LarkspurError | None) -> dict[str, str]:
         """With the reason for each. `error` is that of the whole call, which may have raised it after the job."""

@@ -82,6 +82,7 @@ class Call:
             result = question.result = self.snapshot.run(f"library:{procedure}", selection.datasets_read, given, tolerance=tolerance, force=force)
         except errors.LarkspurError as error:
             found = FINDING.fullmatch(error.message)
+            question.lacks_labels = bool(found and found[1] == "the label" and found[2].endswith("missing values"))
             if found and (fault := _faults.error(found[1], found[2], found[3], self._subjects, selection.where)):
                 fault.job_id = error.job_id
                 if isinstance(fault, errors.TooFewRows) and found[1] == "the label" and question.allows_without_smallest():

@@ -1,14 +1,12 @@
 """Keeps a public call, with its catalog and its jobs, to one version of each site's data."""
 
+import copy
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
-from contextvars import ContextVar
-from dataclasses import is_dataclass
-from datetime import date
 from functools import partial, wraps
-from typing import TYPE_CHECKING, Any, ParamSpec, TypeVar, cast
+from typing import TYPE_CHECKING, Any, ParamSpec, TypeVar
 
-from . import _able, _transcript, errors
+from . import _able, _ages, _transcript, errors
 from ._selection import Selection
 from .catalog import Dataset
 from .job import Result
@@ -18,25 +16,25 @@ if TYPE_CHECKING:
 
 TRIES = 3
 
+COHORT = ("data", "where", "expected", "actual", "newest")
+"""The library's arguments by which a site chooses the version that answers."""
+
 P = ParamSpec("P")
 T = TypeVar("T")
-
-_AS_OF: ContextVar[dict[str, date | None]] = ContextVar("as_of")
-"""The dates of the rows that the current call's jobs have read."""
 
 
 def restarting(call: Callable[P, T]) -> Callable[P, T]:
     """For a public call that takes a `Snapshot`: if a site publishes meanwhile, it starts again from the catalog.
 
-    So it does without a lender that cannot answer, if its client is from `where_able`.
+    So it does without a lender that cannot answer, if its client is from `where_able`. Of calls within calls, the outermost starts again.
     """
 
     def on_one_version(*args: P.args, **options: P.kwargs) -> T:
-        for _ in range(TRIES - 1):
+        for _ in range(0 if _ages.is_within_a_call() else TRIES - 1):
             with suppress(errors.VersionUnavailable):
-                return _dated(partial(call, *args, **options))
+                return _ages.dated(partial(call, *args, **options))
             _transcript.current().forget()
-        return _dated(partial(call, *args, **options))
+        return _ages.dated(partial(call, *args, **options))
 
     @wraps(call)
     def restarted(*args: P.args, **options: P.kwargs) -> T:
@@ -44,34 +42,6 @@ def restarting(call: Callable[P, T]) -> Callable[P, T]:
         return _transcript.resumable(partial(_able.among_able, client, run) if getattr(client, "_able", False) else run)
 
     return restarted
-
-
-def _note(dates: Mapping[str, date | None]) -> None:
-    """Of a call whose jobs have different cohorts, the earliest counts."""
-    known = _AS_OF.get({})
-    for site, day in dates.items():
-        before = known.get(site, day)
-        known[site] = day and before and min(day, before)
-
-
-def as_text(dates: Mapping[str, date | None]) -> dict[str, str | None]:
-    return {site: day and day.isoformat() for site, day in dates.items()}
-
-
-def _dated(call: Callable[[], T]) -> T:
-    """A frame has the dates in `attrs`, as text, since pandas writes those as JSON. A model keeps those of its fit."""
-    dates: dict[str, date | None] = {}
-    outer = _AS_OF.set(dates)
-    try:
-        result: Any = call()
-    finally:
-        _AS_OF.reset(outer)
-    _note(dates)
-    if hasattr(result, "attrs"):
-        result.attrs["as_of"] = as_text(dates)
-    elif is_dataclass(result):
-        vars(result)["as_of"] = dates
-    return cast(T, result)
 
 
 def _client_of(subject: Any) -> Any:
@@ -84,7 +54,7 @@ class Snapshot:
     """The catalog as one call read it. The call's arguments take their columns, levels and sites from it.
 
     So all of the call's jobs go through `run`, which gives out no result of any other version. A cohort's may be an
-    earlier one that the catalog names, and that has the same columns.
+    earlier one that the catalog names, and that has the same columns. All the call's jobs on that cohort must then have it.
     """
 
     def __init__(self, client: "Client") -> None:
@@ -93,6 +63,14 @@ class Snapshot:
         self._versions = _versions(self.catalog, self.catalog)
         holdings = [held for dataset in self.catalog.values() for held in dataset.federation_map]
         self._earlier = {(held.site, version) for held in holdings for version in held.earlier_versions}
+        self._gives_figures = True
+
+    @property
+    def aside(self) -> "Snapshot":
+        """For jobs that only tell the call what to ask. Their rows do not date its result."""
+        other = copy.copy(self)
+        other._gives_figures = False
+        return other
 
     @property
     def has_earlier_versions(self) -> bool:
@@ -111,20 +89,28 @@ class Snapshot:
         force: Mapping[str, str] | None = None,
     ) -> Result:
         """`datasets` are those of the catalog that the script reads."""
+        transcript, options = _transcript.current(), {"tolerance": tolerance, "force": force}
+        is_new = not transcript.has_begun(self.client, script, args, **options)
         try:
-            result = _transcript.current().run(self.client, script, args, tolerance=tolerance, force=force)
+            result = transcript.run(self.client, script, args, **options)
         except (errors.Unavailable, errors.Unauthorized, errors.Cancelled, errors.SiteUnreachable):
             raise
         except errors.LarkspurError:
             # A script for one version may fail on the next, and some callers take a refusal for an answer.
             self._require_current(datasets)
             raise
-        for site, version in result.versions.items():
-            if self._versions.get(site, version) != version and (site, version) not in self._earlier:
-                raise _published(site)
-        if result.versions.keys() != _versions(self.catalog, datasets).keys():
+        cohort = tuple((args or {}).get(name) for name in COHORT)
+        earlier = {(site, version) for site, version in result.versions.items() if self._versions.get(site, version) != version}
+        if unknown := earlier - self._earlier:
+            raise _published(min(unknown)[0])
+        # A site that has gone back to an earlier version answers from it too, and its columns may then be others.
+        if (earlier and is_new) or result.versions.keys() != _versions(self.catalog, datasets).keys():
             self._require_current(datasets)
-        _note(result.as_of)
+        for site, version in result.versions.items():
+            if transcript.versions.setdefault((site, cohort), version) != version:
+                raise errors.VersionUnavailable(f"{site} answered two jobs of this call from different versions", "Call it again.")
+        if self._gives_figures:
+            _ages.note(result.as_of, result.newer_rows_at)
         return result
 
     def _require_unknown(self, dataset: str) -> None:

@@ -15,20 +15,25 @@ T = TypeVar("T")
 
 
 class Transcript:
-    """The catalogs that one public call has read, and how each of its jobs has ended."""
+    """The catalogs that one public call has read, how each of its jobs has ended, and by site and cohort the version that they rest on."""
 
     def __init__(self, earlier: dict[Hashable, Any] | None = None, wait_for_sites: float | None = None) -> None:
         self._earlier = dict(earlier or {})
         self._entries = dict(self._earlier)
         self._wait = wait_for_sites
+        self.versions: dict[Hashable, str] = {}
 
     def catalog(self, client: "Client") -> Any:
+        """The same for the calls within the call."""
         key = client._chosen
-        self._entries[key] = self._earlier[key] if key in self._earlier else client.datasets()
-        return self._entries[key]
+        return self._entries[key] if key in self._entries else self._entries.setdefault(key, client.datasets())
+
+    def has_begun(self, client: "Client", *job: Any, **options: Any) -> bool:
+        """Whether the job was sent before the call was resumed."""
+        return _key(client, job, options) in self._earlier
 
     def run(self, client: "Client", *job: Any, **options: Any) -> "Result":
-        key = (client._chosen, repr((job, options)))
+        key = _key(client, job, options)
         known = self._earlier.get(key)
         try:
             if isinstance(known, errors.SiteUnreachable) and known.job_id:
@@ -49,6 +54,11 @@ class Transcript:
         """For a call that starts again on newer data."""
         self._earlier.clear()
         self._entries.clear()
+        self.versions.clear()
+
+
+def _key(client: "Client", job: Any, options: Any) -> Hashable:
+    return client._chosen, repr((job, options))
 
 
 CURRENT: ContextVar[Transcript | None] = ContextVar("transcript", default=None)

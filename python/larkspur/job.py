@@ -10,7 +10,7 @@ from urllib.parse import quote
 
 import numpy as np
 
-from . import errors
+from . import _ages, _transcript, errors
 from ._coordinators import Coordinators
 from ._labels import Matrix, labelled
 from ._progress import ProgressLine, someone_is_watching
@@ -30,6 +30,7 @@ class Result(Mapping[str, Matrix]):
         self.job_id: str = job["id"]
         self.versions: dict[str, str] = job["versions"]
         self.as_of: dict[str, date | None] = {**dict.fromkeys(self.versions), **dates_in(job)}
+        self.newer_rows_at: list[str] = job.get("newer_rows_at", [])
         self.estimated_error: dict[str, float] = job["estimated_error"]
         self.printed: list[str] = job["printed"]
         self.stats: dict[str, int] = job["stats"]
@@ -111,7 +112,11 @@ class Job:
             if isinstance(error, errors.SiteUnreachable):
                 error._resume = lambda wait: self.resume(wait).result(progress=progress)
             raise error
-        return Result(job, {name: self._output(name) for name in job["outputs"]})
+        result = Result(job, {name: self._output(name) for name in job["outputs"]})
+        # A call of several jobs warns once, at its end.
+        if not _transcript.CURRENT.get():
+            _ages.warn_of_newer_rows(result.as_of, result.newer_rows_at)
+        return result
 
     def _await_end(self, timeout: float | None, report: Callable[[Status], None] | None) -> dict[str, Any]:
         deadline = float("inf") if timeout is None else time.monotonic() + timeout

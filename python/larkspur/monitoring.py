@@ -1,26 +1,23 @@
 """A fitted model's drift and performance, segment by segment. `monitor` is its method."""
 
 import math
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
-from datetime import date
 from functools import partial
-from itertools import product
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, cast
 
 import numpy as np
 
-from . import _arguments, errors, stability
+from . import _ages, _arguments, _transcript, errors, stability
 from ._bins import Bins, bin_arguments, edges_of, inner_edges, listed_cells
 from ._labels import table
 from ._library import Call, unpacked
-from ._segments import Segment, in_each, segments_of
+from ._segments import Segment, in_each, leave_out_waiting, segments_of, why_unserved
 from ._selection import Variable
 from ._snapshot import Snapshot, restarting
 from ._spread import Spread
-from .freshness import ALL
 from .job import Result
-from .summaries import rows_of
+from .summaries import counting, rows_in, rows_of
 
 if TYPE_CHECKING:
     from ._linear_model import LinearModel
@@ -35,18 +32,21 @@ def monitor(model: "LinearModel", X: str, y: str, *, baseline: str | None, by: s
 
     "psi" is the stability of the predictions against the cohort `baseline`, and "psi NAME" that of each column. Their bins are
     frozen at the baseline's equal shares, and `attrs["tables"]` has them by segment and figure. A figure that some site
-    refuses is NaN, and "reason" says why. A site may answer each from another version, and `attrs["dates"]` has their dates,
-    likewise by segment and figure. `larkspur.plot_monitoring` draws the table.
+    refuses, or could give only from older rows than its newest, is NaN, and "reason" says why. `attrs["dates"]` has the dates of the
+    rows that were read, likewise by segment and figure. `larkspur.plot_monitoring` draws the table.
     """
     model._require_classes("monitor")
     model._require_fit()
-    arguments = model, X, y, baseline, by, where, bins
+    return _transcript.resumable(partial(_with_most_figures, model, X, y, baseline, by, where, bins))
+
+
+def _with_most_figures(model: "LinearModel", *arguments: Any) -> Any:
     if getattr(model.client, "_able", False):
         # An index that no choice of lenders allows must not cost the rates and the AUC.
         for needed in ("default_rate", "auc", "psi"), ("default_rate", "auc"):
             with suppress(*REFUSALS):
-                return _monitored(*arguments, needed)
-    return _monitored(*arguments, ())
+                return _monitored(model, *arguments, needed=needed)
+    return _monitored(model, *arguments, needed=())
 
 
 @restarting
@@ -55,11 +55,12 @@ def _monitored(
 ) -> Any:
     """Too few rows for a figure whose name starts with one of `needed` fail the call, so that `where_able` leaves lenders out."""
     snapshot = model._snapshot()
-    if rows_of(Call(snapshot, X, baseline)) == 0:
+    leave_out_waiting(snapshot, X)
+    if rows_of(Call(snapshot.aside, X, baseline)) == 0:
         raise ValueError(f"no row of '{X}' is in the baseline, {baseline}")
-    segments = segments_of(snapshot, X, by, where, newest=True)
+    segments = segments_of(snapshot, X, by, where)
     drift = _Drift(model, snapshot, X, baseline, bins)
-    lines: dict[Segment, Figures] = {segment: {"dates rows": segment.as_of} for segment in segments}
+    lines = {segment: _if_served("rows", segment.count, {"rows": rows_in(segment.count)}) for segment in segments}
 
     def add(tasks: Mapping[Call, tuple[Segment, str, Callable[[Call], Figures]]]) -> None:
         def done(call: Call) -> Figures:
@@ -68,44 +69,47 @@ def _monitored(
             _arguments.HELD.set([] if name in drift.variables else _arguments.HELD.get())
             try:
                 figures = work(call)
-                return {f"dates {name}": call.question.result and call.question.result.as_of} | figures
+                return _if_served(name, cast(Result, call.question.result), figures)
             except REFUSALS as refusal:
                 # Leaving lenders out does not mend the others.
                 if name.startswith(needed) and isinstance(refusal, errors.TooFewRows):
                     raise
                 return {f"reason {name}": f"{name}: {refusal.message}"}
+            except errors.ScriptError as fault:
+                if not (hasattr(call, "question") and call.question.lacks_labels):
+                    raise
+                return {f"reason {name}": f"{name}: {fault.message}"}
 
         for (segment, _, _), figures in zip(tasks.values(), in_each(list(tasks), done), strict=True):
             lines[segment] |= figures
 
-    def survey(call: Call) -> tuple[bool, bool]:
-        """Whether the segment is apart from the baseline, and whether any site sums its rows."""
-        apart = stability.are_apart(snapshot, X, baseline, call.selection.where)
-        return apart, not snapshot.has_earlier_versions or rows_of(call) > 0
+    def survey(call: Call) -> tuple[bool, Result | None]:
+        """Whether the segment is apart from the baseline, and its count on the versions that sum its rows, if they may be others."""
+        return stability.are_apart(snapshot, X, baseline, call.selection.where), counting(call) if snapshot.has_earlier_versions else None
 
     tasks: dict[Call, tuple[Segment, str, Callable[[Call], Figures]]] = {}
-    for segment, (apart, is_summed) in zip(segments, in_each([Call(snapshot, X, own.where) for own in segments], survey), strict=True):
-        tasks |= {Call(snapshot, X): (segment, name, partial(drift.figures, name, segment, apart)) for name in drift.variables}
-        if is_summed:
-            tasks[Call(snapshot, X, segment.where)] = segment, "default_rate", partial(_rates, model, y)
+    for segment, (apart, summed) in zip(segments, in_each([Call(snapshot.aside, X, own.where) for own in segments], survey), strict=True):
+        if rows_in(segment.count):
+            tasks |= {Call(snapshot, X): (segment, name, partial(drift.figures, name, segment, apart)) for name in drift.variables}
+        if (summed := summed or segment.count).newer_rows_at:
+            lines[segment] |= _if_served("default_rate", summed, {})
         else:
-            lines[segment]["reason default_rate"] = "default_rate, auc: the sites only count this segment until it has enough defaults"
+            tasks[Call(snapshot, X, segment.where)] = segment, "default_rate", partial(_rates, model, y)
     add(tasks)
     ranked = [segment for segment, name, _ in tasks.values() if name == "default_rate"]
     for segment in ranked:
         if lines[segment].get("default_rate") in (0, 1):
             lines[segment]["reason auc"] = "auc: the segment has only one class"
     add({Call(snapshot, X, own.where): (own, "auc", partial(_ranking, model, y)) for own in ranked if "reason auc" not in lines[own]})
-    _note_older(lines.values(), {held.site: held.as_of.get(ALL) for held in snapshot.catalog[X].federation_map})
     return _frame(lines, list(drift.variables))
 
 
-def _note_older(lines: Iterable[Figures], of_book: Mapping[str, date | None]) -> None:
-    """A month that has waited since it was lent shows no defaults, and must not pass for a good one."""
-    for line, name in product(lines, ["rows", "default_rate"]):
-        dates = line.get(f"dates {name}") or {}
-        if older := [day for site, day in dates.items() if day and day < (of_book.get(site) or day)]:
-            line[f"reason date of {name}"] = f"{name}: some lender's rows are as of {min(older)}"
+def _if_served(name: str, result: Result, figures: Figures) -> Figures:
+    """Those of one job, with its dates. A month that has waited since it was lent shows no defaults, and must not pass for a good one."""
+    _ages.note(result.as_of, result.newer_rows_at)
+    if why := why_unserved(result):
+        figures = {key: value for key, value in figures.items() if key.startswith(("table ", "dates "))} | {f"reason {name}": f"{name}: {why}"}
+    return {f"dates {name}": result.as_of} | figures
 
 
 def _rates(model: "LinearModel", y: str, call: Call) -> Figures:
@@ -138,7 +142,7 @@ class _Drift:
         columns = {encoder.variable.term: encoder.variable for encoder in reversed(model._encoders)}
         self.variables: dict[str, Variable | None] = {"psi": None}
         self.variables |= {f"psi {variable.column_name}": variable for variable in reversed(columns.values())}
-        calls = {Call(snapshot, dataset): name for name in self.variables}
+        calls = {Call(snapshot.aside, dataset): name for name in self.variables}
         frozen = in_each(list(calls), lambda call: self._frozen(call, calls[call], bins))
         self._bins = dict(zip(self.variables, frozen, strict=True))
 
@@ -146,8 +150,7 @@ class _Drift:
         bins, variable = self._bins[name], self.variables[name] or stability.PREDICTION
         args = self._arguments(call, segment.where, bins)
         found = stability.of_newest(partial(self._run, call, name), args, variable, bins, apart)
-        dates = {f"dates {name}": found.as_of_each["actual"], f"dates baseline of {name}": found.as_of_each["expected"]}
-        return {name: found.psi, f"table {name}": found.table} | dates
+        return {name: found.psi, f"table {name}": found.table, f"dates baseline of {name}": found.as_of_each["expected"]}
 
     def _frozen(self, call: Call, name: str, bins: Bins) -> Bins:
         """Levels need no edges. If the baseline is refused, so is each segment, with the reason."""
@@ -174,14 +177,13 @@ def _frame(lines: Mapping[Segment, Figures], drifts: Sequence[str]) -> Any:
     for line in lines.values():
         if math.isnan(line.setdefault("predicted_rate", line.get("estimated rate", math.nan))) and "default_rate" in line:
             line["reason predicted_rate"] = "predicted_rate: some lender refuses to sum the predictions in this segment"
-    names = ["psi", "default_rate", "predicted_rate", "auc", "auc_low", "auc_high", *drifts[1:]]
-    columns: Figures = {"rows": [segment.rows for segment in lines]}
-    columns |= {name: [line.get(name, math.nan) for line in lines.values()] for name in names}
+    names = ["rows", "psi", "default_rate", "predicted_rate", "auc", "auc_low", "auc_high", *drifts[1:]]
+    columns: Figures = {name: [line.get(name, math.nan) for line in lines.values()] for name in names}
     columns["reason"] = ["; ".join(why for name, why in line.items() if name.startswith("reason ")) for line in lines.values()]
     frame = table(columns, [segment.label for segment in lines])
     if hasattr(frame, "attrs"):
         frame.attrs["tables"] = _Tables(
-            {(segment.label, name): line[f"table {name}"] for segment, line in lines.items() for name in drifts if name in line}
+            {(segment.label, name): line[f"table {name}"] for segment, line in lines.items() for name in drifts if f"table {name}" in line}
         )
         frame.attrs["dates"] = _Tables(
             {

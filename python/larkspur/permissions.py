@@ -13,7 +13,7 @@ from ._coding import date_text
 from ._expressions import COMPARISONS, Term
 from ._library import Call, side_by_side
 from ._selection import Columns, Selection, Variable
-from ._snapshot import Snapshot
+from ._snapshot import Snapshot, restarting
 
 if TYPE_CHECKING:
     from .client import Client
@@ -78,7 +78,14 @@ def check(
     offset: str | None = None,
 ) -> Check:
     """Takes what a model's `fit` takes, and asks every site about each part. For a cross-validation, put its `fold(k, seed)` in `where`."""
-    snapshot = Snapshot(client._strict())
+    return _checked(client._strict(), dataset, label, columns, where, sample_weight, offset)
+
+
+@restarting
+def _checked(
+    client: "Client", dataset: str, label: str | None, columns: Columns, where: str | None, sample_weight: str | None, offset: str | None
+) -> Check:
+    snapshot = Snapshot(client).aside
     selection = snapshot.select(dataset, where)
     first = selection.formula(selection.variable(selection.dataset.columns[0]).term)
     variables = selection.variables(columns, but=[label, sample_weight, offset], features=True)

@@ -7,15 +7,16 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _arguments, errors
+from . import _ages, _arguments, errors
 from ._labels import Matrix, table
 from ._library import Call, unpacked
 from ._ranking import Bands
-from ._segments import Segment, in_each, segments_of
-from ._snapshot import as_text, restarting
+from ._segments import in_each, leave_out_waiting, segments_of, why_unserved
+from ._snapshot import restarting
 from ._spread import Spread
 from .client import connect
 from .job import Result
+from .summaries import counting
 from .validation import Validation
 
 if TYPE_CHECKING:
@@ -23,6 +24,9 @@ if TYPE_CHECKING:
 
 FINEST = 10**6
 """As `bins`, it merges none."""
+
+FIGURES = "cutoff", "approval_rate", "bad_rate", "approved", "approval_rate_error", "bad_rate_error"
+EXPOSURES = "exposure", "expected_loss", "exposure_error", "expected_loss_error"
 
 SHARED_WITHIN = 2
 """Segments get the same cut-off if they can all be counted at one whose odds are within this factor of the wanted one's."""
@@ -52,41 +56,58 @@ def cutoffs(
     Each of `at` moves to the nearest edge at which the sites count both classes, which "cutoff" gives. By default every
     such edge has a row. `by` names a declared column, for rows by segment. "expected_loss" sums the approved rows' predictions
     times their `exposure`, or times 1. The pooled rows' own figures lie within the "_error" columns of these.
+    A period whose newest rows or outcomes some lender does not serve yet has NaN, and "reason" says so.
     """
     model._require_classes("cutoffs")
     model._require_fit()
     wanted = None if at is None else _probabilities(at)
     snapshot = model._snapshot()
+    is_by_periods = by is not None and snapshot.select(X, where).variable(by).kind in ("number", "date")
 
-    def curve_of(call: Call) -> _Curve | None:
+    def curve_of(call: Call) -> _Curve | str | None:
+        """Or why a period has none. None for a segment that is left out."""
         call.require_number("exposure", exposure)
+        if is_by_periods and (why := why_unserved(counting(call))):
+            return why
         args = {"measure": "bands", "bins": FINEST, "exposure": call.column("exposure", exposure)}
         try:
-            return _Curve.of(model._measure(call, y, args), exposure)
-        except errors.ScriptError:
+            result = model._measure(call, y, args)
+        except errors.ScriptError as fault:
+            if by and hasattr(call, "question") and call.question.lacks_labels:
+                return fault.message
             # A month that has only just been lent has no defaults.
             if by and unpacked(model._measure(call, y, {"measure": "means"})["means"])[0, 0] in (0, 1):
                 return None
             raise
+        return (is_by_periods and why_unserved(result)) or _Curve.of(result, exposure)
 
-    segments = segments_of(snapshot, X, by, where) if by else [Segment("all", where)]
-    found = dict(zip(segments, in_each([Call(snapshot, X, segment.where) for segment in segments], curve_of), strict=True))
-    segments, curves = [segment for segment in found if found[segment]], [curve for curve in found.values() if curve]
-    if not curves:
+    if is_by_periods:
+        leave_out_waiting(snapshot, X)
+    cohorts = {segment.label: segment.where for segment in segments_of(snapshot, X, by, where, newest=is_by_periods)} if by else {"all": where}
+    calls = {label: Call(snapshot, X, cohort) for label, cohort in cohorts.items()}
+    found = dict(zip(calls, in_each(list(calls.values()), curve_of), strict=True))
+    shown = {label: own for label, own in found.items() if own}
+    if not shown:
         raise ValueError(f"no segment of '{by}' has both classes of '{y}'")
-    if of_one_class := [segment.label for segment in found if not found[segment]]:
+    if of_one_class := [label for label in found if label not in shown]:
         _arguments.warn(f"left out the segments that have only one class of '{y}': {', '.join(of_one_class)}")
-    lines = [
-        ({"segment": segment.label} if by else {}) | {"wanted": one} | curve.line_at(_edge_for(one, curve, curves))
-        for segment, curve in zip(segments, curves, strict=True)
-        for one in (curve.edges.tolist() if wanted is None else wanted)
-    ]
-    if moved := dict.fromkeys(f"{line['wanted']:g} to {line['cutoff']:g}" for line in lines if line["wanted"] != line["cutoff"]):
+    curves = [own for own in shown.values() if isinstance(own, _Curve)]
+    lines = [{"segment": label} | line for label, own in shown.items() for line in _lines_of(own, wanted, curves)]
+    if moved := dict.fromkeys(f"{line['wanted']:g} to {line['cutoff']:g}" for line in lines if "cutoff" in line and line["wanted"] != line["cutoff"]):
         _arguments.warn(f"cut-offs were moved to edges at which the sites can count: {', '.join(moved)}")
-    frame = table({name: [line[name] for line in lines] for name in lines[0]}, range(len(lines)))
+    amounts = ("expected_loss", "expected_loss_error") if exposure is None else EXPOSURES
+    names = [*["segment"] * bool(by), "wanted", *FIGURES, *amounts, *["reason"] * any(line["reason"] for line in lines)]
+    frame = table({name: [line.get(name, math.nan) for line in lines] for name in names}, range(len(lines)))
     if by and hasattr(frame, "attrs"):
-        frame.attrs["as_of_each"] = {segment.label: as_text(segment.as_of) for segment in segments}
+        results = {label: calls[label].question.result for label in shown}
+        frame.attrs["as_of_each"] = {label: _ages.as_text(result.as_of) for label, result in results.items() if result}
     return frame
+
+
+def _lines_of(own: "_Curve | str", wanted: list[float] | None, curves: Sequence["_Curve"]) -> list[dict[str, Any]]:
+    if isinstance(own, str):
+        return [{"wanted": one, "reason": own} for one in wanted or [math.nan]]
+    return [{"wanted": one, "reason": ""} | own.line_at(_edge_for(one, own, curves)) for one in wanted or own.edges.tolist()]
 
 
 @dataclass(frozen=True)
@@ -115,8 +136,7 @@ class _Curve:
         if exposure is not None:
             if not is_counted:
                 raise errors.CrossSiteRows(f"'{exposure}' cannot be summed by a score of both sides' columns", "Leave out `exposure`.")
-            names = "exposure", "expected_loss", "exposure_error", "expected_loss_error"
-            amounts = dict(zip(names, unpacked(result["exposures"]).T, strict=True))
+            amounts = dict(zip(EXPOSURES, unpacked(result["exposures"]).T, strict=True))
         if "spread" in result:
             amounts |= _estimated_losses(Spread(*unpacked(result["spread"]).T), bands, amounts)
         return _Curve(bands.upper[:-1], np.cumsum(bands.counts), np.cumsum(bands.events), slack, amounts)

@@ -88,9 +88,9 @@ def are_apart(snapshot: Snapshot, dataset: str, expected: str | None, actual: st
     """Whether some site has newer rows of the second cohort than any version that also tells the first apart."""
     if not (snapshot.has_earlier_versions and expected and actual):
         return False
-    alone = counting(Call(snapshot, dataset, actual), newest=True)
+    alone = counting(Call(snapshot.aside, dataset, actual), newest=True)
     try:
-        return counting(Call(snapshot, dataset, f"({expected}) or ({actual})"), newest=True).versions != alone.versions
+        return counting(Call(snapshot.aside, dataset, f"({expected}) or ({actual})"), newest=True).versions != alone.versions
     except errors.PolicyDenied:
         # After an erasure, no version may tell both apart.
         return True

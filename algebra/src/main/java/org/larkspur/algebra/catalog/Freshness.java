@@ -13,8 +13,10 @@ import org.larkspur.algebra.id.DataVersion;
  *     version that answers a cohort on that column. An undated version has no entry
  * @param earlier the versions before this one that still answer some cohorts
  * @param closed the views that an erasure has closed
+ * @param superseded whether the owner has since published other rows of the dataset, be they served or waiting
  */
-public record Freshness(Map<String, LocalDate> byView, List<DataVersion> earlier, List<String> closed) {
+public record Freshness(
+        Map<String, LocalDate> byView, List<DataVersion> earlier, List<String> closed, boolean superseded) {
     public static final String ALL = "all";
     public static final Freshness UNDATED = new Freshness(Map.of());
 
@@ -24,8 +26,16 @@ public record Freshness(Map<String, LocalDate> byView, List<DataVersion> earlier
         closed = List.copyOf(closed);
     }
 
+    public Freshness(Map<String, LocalDate> byView, List<DataVersion> earlier, List<String> closed) {
+        this(byView, earlier, closed, false);
+    }
+
     public Freshness(Map<String, LocalDate> byView) {
         this(byView, List.of(), List.of());
+    }
+
+    public Freshness asSuperseded() {
+        return new Freshness(byView, earlier, closed, true);
     }
 
     public Optional<LocalDate> asOf() {

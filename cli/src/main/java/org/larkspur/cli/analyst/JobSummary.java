@@ -1,5 +1,6 @@
 package org.larkspur.cli.analyst;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -103,6 +104,13 @@ final class JobSummary {
             out().println(Json.pretty(job));
         } else if (!job.path("as_of").isEmpty()) {
             spec.commandLine().getErr().println("Rows as of " + datesIn(job) + ".");
+        }
+        if (!job.path("newer_rows_at").isEmpty()) {
+            String sites = job.path("newer_rows_at")
+                    .valueStream()
+                    .map(JsonNode::asText)
+                    .collect(Collectors.joining(", "));
+            spec.commandLine().getErr().println("There are newer rows at " + sites + ", which this job did not read.");
         }
     }
 

@@ -20,6 +20,7 @@ import org.larkspur.coordinator.recovery.TimeSpent;
  * @param seconds null unless a leader has timed the attempt
  * @param datasets those that it pinned; empty if the stored report does not say
  * @param asOf the dates of the versions, where they have any
+ * @param newerRowsAt the sites that had newer rows of those datasets
  */
 public record AttemptReport(
         SortedMap<String, String> versions,
@@ -29,14 +30,24 @@ public record AttemptReport(
         JobError error,
         TimeSpent seconds,
         List<String> datasets,
-        Map<String, String> asOf) {
+        Map<String, String> asOf,
+        List<String> newerRowsAt) {
     public AttemptReport {
         datasets = Objects.requireNonNullElse(datasets, List.of());
         asOf = Objects.requireNonNullElse(asOf, Map.of());
+        newerRowsAt = Objects.requireNonNullElse(newerRowsAt, List.of());
     }
 
     static final AttemptReport BLANK = new AttemptReport(
-            new TreeMap<>(), new Stats(0, 0, 0, 0, 0, 0), List.of(), List.of(), null, null, List.of(), Map.of());
+            new TreeMap<>(),
+            new Stats(0, 0, 0, 0, 0, 0),
+            List.of(),
+            List.of(),
+            null,
+            null,
+            List.of(),
+            Map.of(),
+            List.of());
 
     private static final int MAX_PRINTED_CHARACTERS = 200_000;
 
@@ -60,7 +71,15 @@ public record AttemptReport(
         Federation.Traffic traffic = log.traffic();
         Stats stats = new Stats(traffic.roundTrips(), traffic.bytesFromSites(), traffic.bytesToSites(), 0, 0, 0);
         return new AttemptReport(
-                log.versions(), stats, List.of(), log.printed().lines(), null, null, log.datasets(), log.asOf());
+                log.versions(),
+                stats,
+                List.of(),
+                log.printed().lines(),
+                null,
+                null,
+                log.datasets(),
+                log.asOf(),
+                log.newerRowsAt());
     }
 
     AttemptReport completed(JobResult result) {
@@ -80,15 +99,16 @@ public record AttemptReport(
                 loop.passes(),
                 loop.evaluations(),
                 loop.iterations());
-        return new AttemptReport(versions, whole, described, abridge(result.printed()), null, null, datasets, asOf);
+        return new AttemptReport(
+                versions, whole, described, abridge(result.printed()), null, null, datasets, asOf, newerRowsAt);
     }
 
     AttemptReport failed(JobError failure) {
-        return new AttemptReport(versions, stats, List.of(), printed, failure, null, datasets, asOf);
+        return new AttemptReport(versions, stats, List.of(), printed, failure, null, datasets, asOf, newerRowsAt);
     }
 
     AttemptReport timed(TimeSpent spent) {
-        return new AttemptReport(versions, stats, outputs, printed, error, spent, datasets, asOf);
+        return new AttemptReport(versions, stats, outputs, printed, error, spent, datasets, asOf, newerRowsAt);
     }
 
     private static List<String> abridge(List<String> lines) {

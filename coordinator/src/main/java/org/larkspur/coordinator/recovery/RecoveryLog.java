@@ -204,6 +204,14 @@ public final class RecoveryLog implements AutoCloseable {
         opened.versions().forEach((site, version) -> state.putVersions(site.name(), version.name()));
         versions = Collections.unmodifiableSortedMap(new TreeMap<>(state.getVersionsMap()));
         opened.catalog().asOf().forEach((site, day) -> state.putAsOf(site.name(), day.toString()));
+        state.clearNewerRowsAt();
+        opened.catalog().datasets().stream()
+                .flatMap(map -> map.holdings().stream())
+                .filter(holding -> holding.freshness().superseded())
+                .map(holding -> holding.site().name())
+                .distinct()
+                .sorted()
+                .forEach(state::addNewerRowsAt);
         federation = opened;
         return wasUnpinned;
     }
@@ -326,6 +334,11 @@ public final class RecoveryLog implements AutoCloseable {
     /** The dates of those versions, where they have any. */
     public synchronized SortedMap<String, String> asOf() {
         return new TreeMap<>(state.getAsOfMap());
+    }
+
+    /** The sites that had newer rows of the attempt's datasets than those of the pinned versions. */
+    public synchronized List<String> newerRowsAt() {
+        return List.copyOf(state.getNewerRowsAtList());
     }
 
     /** Under all the attempt's leaders. */

@@ -624,6 +624,7 @@ components:
         without: {type: array, items: {type: string}}
         tolerance: {type: number}
         as_of: {type: object, description: The date of the data that it read from each site.}
+        newer_rows_at: {type: array, items: {type: string}, description: The sites that have newer rows of its datasets than it read.}
         wait_for_sites: {type: integer}
         resumable: {type: boolean, description: "It has failed for want of a site, and can be resumed."}
         resumes: {type: string, description: The id of the failed job that it carries on.}

@@ -278,6 +278,7 @@ public record Announcement(
                         .map(DataVersion::name)
                         .toList())
                 .addAllClosedViews(holding.freshness().closed())
+                .setSuperseded(holding.freshness().superseded())
                 .putAllAsOf(daysOf(holding.freshness()))
                 .setRows(holding.rows())
                 .setMeanKey(holding.meanKey())
@@ -292,7 +293,8 @@ public record Announcement(
         return new Freshness(
                 dates,
                 holding.getEarlierVersionsList().stream().map(DataVersion::new).toList(),
-                holding.getClosedViewsList());
+                holding.getClosedViewsList(),
+                holding.getSuperseded());
     }
 
     private static Map<String, Integer> daysOf(Freshness freshness) {

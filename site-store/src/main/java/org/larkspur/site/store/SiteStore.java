@@ -331,6 +331,19 @@ public final class SiteStore implements AutoCloseable {
         return versions.publications().stream().map(Publication::version).toList();
     }
 
+    /** That version's datasets of which the owner's latest publication, served or waiting, has other rows. */
+    public List<DatasetName> supersededIn(DataVersion version) {
+        Publication latest = versions.stored();
+        return versions.publications().stream()
+                .filter(held -> held.version().equals(version.whole()))
+                .flatMap(held -> held.ownParts().stream())
+                .filter(part -> latest.part(part.dataset())
+                        .filter(own -> !own.table().equals(part.table()))
+                        .isPresent())
+                .map(Part::dataset)
+                .toList();
+    }
+
     /** The days that the owner has stated for that version's datasets and, if it is the current one, for their views. */
     public Map<DatasetName, Freshness> freshnessOf(DataVersion version) {
         Snapshot current = current();

@@ -2,6 +2,7 @@ package org.larkspur.site.gateway;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -93,7 +94,11 @@ final class SiteStatus {
     }
 
     Map<DatasetName, Freshness> freshnessOf(DataVersion version) {
-        return store.freshnessOf(version);
+        Map<DatasetName, Freshness> all = new HashMap<>(store.freshnessOf(version));
+        store.supersededIn(version)
+                .forEach(dataset -> all.put(
+                        dataset, all.getOrDefault(dataset, Freshness.UNDATED).asSuperseded()));
+        return all;
     }
 
     LedgerWitness ledger() {
