@@ -15,6 +15,9 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
+SUSPECT_SHARE = 1 / 3
+"""Lenders with at most this share of the rows together are left out on a guess."""
+
 Reasons = Mapping[str, str]
 """Why each of some lenders cannot answer."""
 
@@ -50,8 +53,7 @@ def among_able(client: "Client", call: Callable[[], T]) -> T:
     first = last = _tried(client, {}, call)
     # The call's arguments were good, so a ValueError means that they name what has gone with a lender.
     with suppress(ValueError):
-        while unable := _unable(last):
-            last = _tried(client, {**last.left_out, **unable}, call)
+        last = _without_unable(client, last, call)
         last = _without_suspects(client, last, call)
     if last.error and not first.error:
         last = first
@@ -66,19 +68,30 @@ def among_able(client: "Client", call: Callable[[], T]) -> T:
     return _naming(last.result, sorted(last.left_out))
 
 
+def _without_unable(client: "Client", last: Try[T], call: Callable[[], T]) -> Try[T]:
+    while unable := _unable(last):
+        last = _tried(client, {**last.left_out, **unable}, call)
+    return last
+
+
 def _without_suspects(client: "Client", failed: Try[T], call: Callable[[], T]) -> Try[T]:
-    """Leaves them out one after another until the call is answered, and then takes back each that it can be answered with."""
-    is_unexplained = isinstance(failed.error, errors.TooFewRows) and not failed.error.refusal
-    suspects = failed.question.suspects() if failed.question and is_unexplained else []
-    for count in range(1, len(suspects) + 1):
-        reasons = dict.fromkeys(suspects[:count], "too few of its rows have changed with its last publication")
-        best = _tried(client, {**failed.left_out, **reasons}, call)
-        if not best.error:
-            for lender in reversed(suspects[: count - 1]):
-                again = _tried(client, {name: why for name, why in best.left_out.items() if name != lender}, call)
-                best = best if again.error else again
-            return best
-    return failed
+    """Leaves them out until the call is answered, and then takes back each that it can be answered with, the largest first."""
+    rows = {held.site: held.rows for held in failed.question.call.selection.holdings} if failed.question else {}
+    best = failed
+    suspects: list[str] = []
+    more: Reasons = {}
+    while best.error:
+        spare = SUSPECT_SHARE * sum(rows.values()) - sum(rows.get(name, 0) for name in suspects)
+        is_unexplained = isinstance(best.error, errors.TooFewRows) and not best.error.refusal
+        if not (more := best.question.suspects(spare) if best.question and is_unexplained else {}):
+            return failed
+        suspects += more
+        best = _without_unable(client, _tried(client, {**best.left_out, **more}, call), call)
+    # The call has failed with the last one already, if that went alone.
+    for lender in sorted(suspects[:-1] if len(more) == 1 else suspects, key=lambda name: -rows.get(name, 0)):
+        again = _tried(client, {name: why for name, why in best.left_out.items() if name != lender}, call)
+        best = best if again.error else again
+    return best
 
 
 def _tried(client: "Client", reasons: Reasons, call: Callable[[], T]) -> Try[T]:

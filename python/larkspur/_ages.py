@@ -58,7 +58,7 @@ def dated(call: Callable[[], T]) -> T:
 
 
 def as_text(dates: Dates) -> dict[str, str | None]:
-    return {site: day and day.isoformat() for site, day in dates.items()}
+    return {site: day.isoformat() if day else None for site, day in dates.items()}
 
 
 def newer_rows(as_of: Dates, newer_rows_at: Collection[str]) -> str:

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from datetime import UTC, date, datetime, time, timedelta
 from numbers import Number
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -33,8 +33,14 @@ NARROW = np.float32 | np.float16
 ENDLESS = re.compile("[+-]?inf(inity)?", re.IGNORECASE)
 
 
+class Stored(NamedTuple):
+    """A site's own numbers for a column of dates. Some, such as infinity, no type of date can hold."""
+
+    days: Matrix
+
+
 def days(value: Any) -> float:
-    if ENDLESS.fullmatch(str(value)):
+    if ENDLESS.fullmatch(str(value).strip()):
         return float(value)
     try:
         moment = datetime.fromisoformat(str(value).strip().replace("/", "-"))
@@ -79,6 +85,10 @@ def _find(rows: Mapping[str, Any], name: str, short_names: Mapping[str, str]) ->
     for candidate in (name, short_names.get(name, name)):
         if candidate in rows:
             cells = rows[candidate]
+            if isinstance(cells, Stored):
+                return cells
+            if str(getattr(cells, "dtype", "")) in ("Int128", "UInt128"):
+                cells = cells.to_list()  # Polars panics if NumPy asks for them
             if hasattr(getattr(cells, "type", None), "index_type"):
                 cells = cells.to_pylist()  # NumPy would put a level in each gap of Arrow's dictionaries
             if getattr(getattr(cells, "dtype", None), "numpy_dtype", None) == np.float32:
@@ -93,6 +103,10 @@ def _find(rows: Mapping[str, Any], name: str, short_names: Mapping[str, str]) ->
 
 
 def _coded(column: Column, cells: Any) -> Matrix:
+    if isinstance(cells, Stored):
+        if column.kind in ("text", "boolean"):
+            raise ValueError(f"the column '{column.name}' holds dates, but was of the kind {column.kind} in the fit")
+        return cells.days
     if cells.dtype.kind == "f" and cells.dtype.itemsize < 8:
         cells = _as_written(cells)
     if cells.dtype.kind == "m":
@@ -100,14 +114,22 @@ def _coded(column: Column, cells: Any) -> Matrix:
     if column.kind == "number" and cells.dtype.kind in "fiub":
         return np.asarray(cells, dtype=np.float64)
     if cells.dtype.kind == "M":
-        cells = cells.astype("datetime64[us]")
         if column.kind != "text":
-            return np.asarray((cells - np.datetime64("1970-01-01")) / np.timedelta64(1, "D"))
+            return _days_of(cells)
+        cells = cells.astype("datetime64[us]")
     cells = cells.tolist()
     positions = {stripped(level): code + 1.0 for code, level in enumerate(column.levels)}
     known = {text: positions[level] for text, level in levels_by_text(column).items()}
     codes = {cell: _code(column, known, cell) for cell in set(cells)}
     return np.array([codes[cell] for cell in cells], dtype=np.float64)
+
+
+def _days_of(moments: Any) -> Matrix:
+    """Parquet has an endless date as the largest whole number of its type: of 32 bits for days, and of 64 for a time."""
+    ticks = moments.astype(np.int64)
+    is_endless = abs(ticks) >= (2**31 - 1 if moments.dtype == "datetime64[D]" else 2**63 - 1)
+    counted = (moments.astype("datetime64[us]") - np.datetime64("1970-01-01")) / np.timedelta64(1, "D")
+    return np.where(is_endless, np.copysign(np.inf, ticks), counted)
 
 
 def _as_written(cells: Any) -> Matrix:

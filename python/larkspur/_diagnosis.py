@@ -2,7 +2,6 @@
 
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import accumulate
 from typing import TYPE_CHECKING, Any
 
 from . import errors
@@ -12,12 +11,6 @@ from .job import Result
 if TYPE_CHECKING:
     from ._library import Call
 
-ROWS_FOR_ANY_BINS = 4096
-"""With so many in a cohort a lender can fill eighty bins, so its size is not why one is too wide."""
-
-SUSPECT_SHARE = 1 / 3
-"""Lenders with at most this share of the rows together are left out on trial."""
-
 
 @dataclass
 class Question:
@@ -26,6 +19,8 @@ class Question:
     call: "Call"
     procedure: str
     args: Mapping[str, Any]
+    before: "Question | None" = None
+    """The last job that the same `call` completed before it."""
     result: Result | None = None
     uneven: Sequence[Variable] = ()
     lacks_labels: bool = False
@@ -37,19 +32,27 @@ class Question:
         if not isinstance(error, errors.TooFewRows):
             return {}
         if self.procedure == "psi":
-            return self._thinnest()
+            return {}
         if self.uneven:
             return self._asked("a few of its rows make up nearly all the variation in a column", "variances")
         return self._asked("it has too few rows in the cohort, or in one class of the label", "rows")
 
-    def suspects(self) -> list[str]:
-        """In a book that rolls, bins rest on the rows that have changed, which no question counts. The smallest lenders have fewest."""
+    def suspects(self, spare_rows: float) -> dict[str, str]:
+        """The next lenders to leave out on trial, with the reason. Those that are only guessed at may hold so many rows."""
         holdings = sorted(self.call.selection.holdings, key=lambda held: held.rows)
-        if self.procedure not in ("psi", "validate") or not any(held.as_of for held in holdings):
-            return []
-        totals = list(accumulate(held.rows for held in holdings))
-        small = [held.site for held, rows in zip(holdings, totals, strict=True) if rows <= SUSPECT_SHARE * totals[-1]]
-        return [site for at, site in enumerate(small) if self.allows_without(small[: at + 1])]
+        pieces = self._pieces() if self.procedure == "psi" and self.result else {}
+        asked = [held for held in holdings if held.site in pieces]
+        undivided = [held.site for held in asked if pieces[held.site] == 1]
+        if found := [site for at, site in enumerate(undivided) if self.allows_without(undivided[: at + 1])]:
+            return dict.fromkeys(found, "it has too few rows in a cohort to divide a bin that is too wide")
+        if self.procedure == "psi":
+            guess, reason = min(asked or holdings, key=lambda held: pieces.get(held.site, 0)), "it cannot fill the bins that the others allow"
+        elif self.procedure == "validate" and any(held.as_of or held.earlier_versions for held in holdings):
+            # In a book that rolls, bins rest on the rows that have changed, which no question counts. The smallest lenders have fewest.
+            guess, reason = holdings[0], "too few of its rows have changed with its last publication"
+        else:
+            return {}
+        return {guess.site: reason} if guess.rows <= spare_rows and self.allows_without([guess.site]) else {}
 
     def allows_without(self, sites: Collection[str]) -> bool:
         holdings = self.call.selection.dataset.federation_map
@@ -70,29 +73,26 @@ class Question:
     def _asked(self, reason: str, needs: str) -> dict[str, str]:
         names = ["where", "folds", *(["label", "non_event", "event"] if self.args.get("classes", True) else [])]
         columns = {"rows": [], "sums": [self.args["columns"]], "variances": [self.call.columns(self.uneven)]}[needs]
-        found = self._lenders({name: self.args[name] for name in names if name in self.args} | {"needs": needs}, *columns)
-        return {lender: reason for lender, (is_able, _) in found.items() if not is_able}
-
-    def _thinnest(self) -> dict[str, str]:
-        """The lender with the fewest rows in either cohort sets the width of all the bins."""
-        sides = ["expected"] if "actual_columns" in self.args else ["expected", "actual"]
-        cohorts = [self._lenders({"where": self.args[side]} if side in self.args else {}) for side in sides]
-        rows = {
-            lender: min((own[lender][1] for own in cohorts if own[lender] != (True, 0)), default=float("inf"))
-            for lender in reversed(cohorts[0])
-            if lender in cohorts[-1]
-        }
-        thinnest = min(rows, key=rows.__getitem__, default=None)
-        is_thin = thinnest is not None and rows[thinnest] < ROWS_FOR_ANY_BINS
-        return {thinnest: "it has too few rows in a cohort to fill the bins"} if thinnest and is_thin else {}
-
-    def _lenders(self, args: Mapping[str, Any], *columns: str) -> dict[str, tuple[bool, int]]:
-        """Whether each could answer, and about how many rows it has in the cohort. There are none if the cohort is of one lender."""
         selection = self.call.selection
-        lenders = sorted((held for held in selection.holdings if held.rows), key=lambda held: -held.rows)
         first = selection.formula(selection.variable(selection.dataset.columns[0]).term)
-        given = {"data": selection.dataset.name, "columns": ", ".join([first, *columns]), **args}
-        lines = self.call.snapshot.run("library:able", selection.datasets_read, given)["lenders"]
-        if len(lines) != len(lenders):
+        given = {"data": selection.dataset.name, "columns": ", ".join([first, *columns]), "needs": needs}
+        given |= {name: self.args[name] for name in names if name in self.args}
+        able = _by_lender(self._run("able", given), "able")
+        return {lender: reason for lender, is_able in able.items() if not is_able}
+
+    def _pieces(self) -> dict[str, float]:
+        """Into how few bins each lender divides one that is too wide, in either cohort. Cohorts that are apart had a job each."""
+        jobs = [self, self.before] if "expected_cells" in self.args and self.before else [self]
+        try:
+            results = [self._run("psi", {**job.args, "by_lender": True}) for job in jobs]
+        except (errors.TooFewRows, errors.PolicyDenied, errors.CrossSiteRows):
             return {}
-        return {held.site: (bool(is_able), round(rows)) for held, (is_able, rows) in zip(lenders, lines, strict=True)}
+        found = [_by_lender(result, name) for result in results for name in result if name.endswith(" pieces")]
+        return {lender: min(own[lender] for own in found if lender in own) for one in found for lender in one}
+
+    def _run(self, procedure: str, args: Mapping[str, Any]) -> Result:
+        return self.call.snapshot.aside.run(f"library:{procedure}", self.call.selection.datasets_read, args)
+
+
+def _by_lender(result: Result, output: str) -> dict[str, float]:
+    return dict(zip(result._names[output][1] or (), result[output].ravel().tolist(), strict=True))

@@ -75,7 +75,8 @@ class Call:
         selection = self.selection
         args = {"data": selection.dataset.name, "where": selection.cohort()} | dict(args)
         given = {name: value for name, value in args.items() if value is not None}
-        question = self.question = Question(self, procedure, given)
+        last: Question | None = getattr(self, "question", None)
+        question = self.question = Question(self, procedure, given, last and (last if last.result else last.before))
         if current := _able.CURRENT.get():
             current.question = question
         try:

@@ -18,6 +18,7 @@ from ._faults import UNSTABLE
 from ._labels import Matrix, table
 from ._library import Call, unpacked
 from ._links import LINKS
+from ._possible import predictions_of
 from ._selection import Columns, Selection, Variable
 from ._snapshot import restarting
 from ._sql import MEANS, Query
@@ -356,7 +357,7 @@ class LinearModel(Estimator):
 
     def _validate(self, call: Call, y: str, sample_weight: str | None, bins: Bins = 10) -> Any:
         args = {"weight": call.weight(sample_weight), **(bin_arguments(bins) if self._has_classes else {})}
-        return validation.judged(self._measure(call, y, args), 0, y, bins)
+        return validation.judged(self._measure(call, y, args), 0, y, bins, predictions_of(self) if self._has_classes else None)
 
     def _measure(self, call: Call, y: str, args: Mapping[str, Any], tolerance: float | None = None) -> Result:
         self._require_same_event(call.selection, y)

@@ -5,7 +5,9 @@ from typing import NamedTuple
 import numpy as np
 
 from ._labels import Matrix
+from ._library import unpacked
 from ._spread import normal_scores, normal_shares, scores_within
+from .job import Result
 
 
 class Bands(NamedTuple):
@@ -22,6 +24,41 @@ class Bands(NamedTuple):
     @property
     def non_events(self) -> Matrix:
         return self.counts - self.events
+
+    def tied_by(self, possible: Matrix | None) -> "Bands":
+        """The rows of a band tie if it holds only one of the `possible` scores, which are in order. Rounding may move those a little."""
+        if possible is None:
+            return self
+        held = np.searchsorted(possible * (1 - 1e-9), self.upper, "right") - np.searchsorted(possible * (1 + 1e-9), self.lower)
+        return self._replace(tied=np.maximum(self.tied, held == 1))
+
+
+class Tally(NamedTuple):
+    """The bands that a job has counted or estimated, and the most by which the rows and the events up to each upper edge are off."""
+
+    bands: Bands
+    rows_error: Matrix
+    events_error: Matrix
+
+    @staticmethod
+    def of(result: Result) -> "Tally":
+        blur = unpacked(result["counts 0"])[0, -1]
+        bands = Bands(*unpacked(result["bins 0" if "bins 0" in result else "estimated bins 0"]).T)
+        doubts = result.get("doubts", np.zeros((len(bands.upper), 2)))
+        return Tally(bands, doubts.sum(axis=1) + blur, doubts[:, 1] + blur)
+
+    def losses(self, reach: tuple[float, float]) -> tuple[Matrix, Matrix]:
+        """The sum of the predictions up to each edge, and its error if all that is known is that each lies in its band and in `reach`."""
+        counts, estimate = self.bands.counts, np.cumsum(self.bands.counts * self.bands.scores)
+        lower, upper = (np.clip(ends, *reach) for ends in (self.bands.lower, self.bands.upper))
+        doubt = np.append(self.rows_error[:-1], 0)
+
+        def moved(ends: Matrix) -> Matrix:
+            """By rows that lie on the other side of an edge."""
+            return np.asarray(doubt * ends + np.cumsum([0, *(doubt[:-1] * np.diff(ends))]))
+
+        least, most = np.cumsum(counts * lower) - moved(lower), np.cumsum(counts * upper) + moved(upper)
+        return estimate, np.maximum(estimate - np.maximum(least, 0), most - estimate)
 
 
 class Bounded(NamedTuple):

@@ -14,6 +14,7 @@ from typing import Any, BinaryIO
 
 import numpy as np
 
+from ._coding import Stored
 from ._estimator import load
 from ._labels import Matrix
 from ._linear_model import LinearModel
@@ -76,7 +77,7 @@ def _raw(column: Mapping[str, Any], cells: Matrix) -> Any:
         case "boolean":
             return np.array([None, False, True], dtype=object)[np.nan_to_num(cells + 1).astype(int)]
         case "date":
-            return np.datetime64(0, "us") + np.round(cells * 86_400e6).astype("timedelta64[us]")
+            return Stored(cells)
     return cells
 
 

@@ -27,9 +27,9 @@ class Spread(NamedTuple):
     upper: Matrix
     counts: Matrix
 
-    def sums_of_lowest(self, rows: Matrix) -> tuple[Matrix, Matrix]:
-        """The sum of so many of the lowest predictions, and the most by which it is off. Both are NaN with under three bands."""
-        lower, upper = np.clip(self.lower, 0, 1), np.clip(self.upper, 0, 1)
+    def sums_of_lowest(self, rows: Matrix, reach: tuple[float, float]) -> tuple[Matrix, Matrix]:
+        """The sum of so many of the lowest predictions, which lie in `reach`, and the most by which it is off. Both are NaN with under three bands."""
+        lower, upper = np.clip(self.lower, *reach), np.clip(self.upper, *reach)
         estimate, least, most = (
             np.interp(rows, np.cumsum([0, *self.counts]), np.cumsum([0, *(self.counts * each)]))
             for each in (self._means(lower, upper), lower, upper)

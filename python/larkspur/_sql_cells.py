@@ -50,19 +50,21 @@ class CellReader:
             return self._level(column, text, self._define(_type_of(raw), []))
         word = f"lower({text})"
         gap = self._define(f"{text} IS NULL OR {among(word, MISSING_CELLS)} OR {among(text, MISSING_UNLESS_TEXT)}", [text])
+        plain = ""
         if column.kind == "boolean":
             cases = [f"WHEN {among(word, YES)} THEN 1e0", f"WHEN {among(word, NO)} THEN 0e0"]
         else:
+            plain = self._days(text) if column.kind == "date" else self._number(text, self._define(raw, []))
             cases = [
                 f"WHEN {among(word, ['inf', '+inf', 'infinity', '+infinity'])} THEN {INF}",
                 f"WHEN {among(word, ['-inf', '-infinity'])} THEN -{INF}",
-                f"ELSE {self._days(text) if column.kind == 'date' else self._number(text, self._define(raw, []))}",
+                f"ELSE {plain}",
             ]
         if column.is_duration:
             # Arrow's durations reach DuckDB as BIGINT ticks, and pandas writes them so to SQLite. Nothing tells those from days.
             ticks = "'integer'" if self._is_sqlite else "'BIGINT'"
             cases.insert(0, f"WHEN {self._define(f'typeof({raw})', [])} = {ticks} THEN NULL")
-        value = self._define(case([f"WHEN {gap} THEN NULL", *cases]), [gap])
+        value = self._define(case([f"WHEN {gap} THEN NULL", *cases]), [gap, plain])
         return Reading(value, [self._define(f"{gap} OR {value} IS NOT NULL", [value])])
 
     def _text(self, column: Column, raw: str) -> str:
@@ -88,8 +90,8 @@ class CellReader:
         value = f"CAST({cell} AS DOUBLE)"
         if self._is_sqlite:
             # Its cast takes any text for a number, such as 1,200 for 1. The comparison holds only for a true one.
-            of_text = f"CAST({text} AS DOUBLE)"
-            return f"CASE WHEN {value} = {cell} THEN {value} WHEN {of_text} = {text} THEN {of_text} END"
+            # It is exact, so a whole number of over 53 bits must not be a DOUBLE in it.
+            return f"CASE WHEN {value} = {cell} THEN {value} WHEN CAST({text} AS NUMERIC) = {text} THEN CAST({text} AS DOUBLE) END"
         # By way of its text, a 32-bit 0.8 is 0.8, and not 0.800000012. But DuckDB's FLOAT may hold a number of 16 bits, which
         # is read as it is. Such a number is unchanged by Veltkamp's rounding to 11 bits.
         spread = f"{value} * {2**42 + 1}"
@@ -103,13 +105,20 @@ class CellReader:
             # A cast to TIMESTAMP drops an offset, and one to TIMESTAMPTZ gives the session's zone to a time without one.
             has_zone = f"regexp_matches({iso}, '[0-9][ T][0-9][0-9:.]* *[-+A-Za-z]')"
             moments = (f"epoch_us(CAST({iso} AS {kind}))" for kind in ("TIMESTAMPTZ", "TIMESTAMP"))
-            return "CASE WHEN {} THEN {} ELSE {} END / 864e8".format(has_zone, *moments)
+            # It would take 01-02-24 for a day of the year 1.
+            has_no_year = f"NOT regexp_matches({iso}, '^[0-9]{{4}}')"
+            return "CASE WHEN {} THEN NULL WHEN {} THEN {} ELSE {} END / 864e8".format(has_no_year, has_zone, *moments)
         # SQLite knows an offset only as +02:00. It would take a bare number for a Julian day, and a bare time for a date.
+        # It would also round a time to the millisecond, so the fraction of a second is taken out and added afterwards.
+        tail = self._define(f"CASE WHEN substr({iso}, 20, 2) GLOB '.[0-9]' THEN substr({iso}, 21) ELSE '' END", [iso])
+        zone = f"ltrim({tail}, '0123456789')"
+        microseconds = f"CAST(substr(substr({tail}, 1, length({tail}) - length({zone})) || '000000', 1, 6) AS INTEGER)"
+        iso = self._define(f"CASE WHEN {tail} = '' THEN {iso} ELSE substr({iso}, 1, 19) || {zone} END", [tail])
         offset = f"{iso} GLOB '*:*[-+][0-9][0-9]"
         split = f"substr({iso}, 1, length({iso}) - 2) || ':' || substr({iso}, -2)"
         moment = f"CASE WHEN {offset}' THEN {iso} || ':00' WHEN {offset}[0-9][0-9]' THEN {split} ELSE {iso} END"
         is_date = f"date(substr({iso}, 1, 10), '+0 days') = substr({iso}, 1, 10)"
-        return f"CASE WHEN {is_date} THEN round((julianday({moment}) - 2440587.5) * 864e5) / 864e5 END"
+        return self._define(f"CASE WHEN {is_date} THEN (strftime('%s', {moment}) * 1000000 + {microseconds}) / 864e8 END", [iso])
 
     def _level(self, column: Column, text: str, kind: str) -> Reading:
         """The empty text stands for a level that the model never saw.

@@ -159,7 +159,12 @@ class Client:
 
             def run() -> Result:
                 own_id = f"{request_id}-{len(_able.left_out())}" if _able.left_out() else request_id
-                return _able.answering(self).run(script, args, tolerance=tolerance, force=force, progress=progress, request_id=own_id)
+                try:
+                    return _able.answering(self).run(script, args, tolerance=tolerance, force=force, progress=progress, request_id=own_id)
+                except errors.Unavailable as error:
+                    # Only the caller's own id leads through the same tries to this one.
+                    error.request_id, error.hint = request_id, error.hint and error.hint.replace(own_id, request_id)
+                    raise
 
             return _able.among_able(self, run)
         job = self.submit(script, args, tolerance=tolerance, force=force, request_id=request_id)

@@ -6,12 +6,12 @@ from contextlib import suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any, cast
 
-import numpy as np
-
 from . import _ages, _arguments, _transcript, errors, stability
 from ._bins import Bins, bin_arguments, edges_of, inner_edges, listed_cells
 from ._labels import table
 from ._library import Call, unpacked
+from ._possible import range_of
+from ._ranking import Tally
 from ._segments import Segment, in_each, leave_out_waiting, segments_of, why_unserved
 from ._selection import Variable
 from ._snapshot import Snapshot, restarting
@@ -37,16 +37,16 @@ def monitor(model: "LinearModel", X: str, y: str, *, baseline: str | None, by: s
     """
     model._require_classes("monitor")
     model._require_fit()
-    return _transcript.resumable(partial(_with_most_figures, model, X, y, baseline, by, where, bins))
+    return _transcript.resumable(partial(_with_most_figures, model, partial(_monitored, model, X, y, baseline, by, where, bins)))
 
 
-def _with_most_figures(model: "LinearModel", *arguments: Any) -> Any:
+def _with_most_figures(model: "LinearModel", monitored: Callable[[tuple[str, ...]], Any]) -> Any:
     if getattr(model.client, "_able", False):
         # An index that no choice of lenders allows must not cost the rates and the AUC.
         for needed in ("default_rate", "auc", "psi"), ("default_rate", "auc"):
             with suppress(*REFUSALS):
-                return _monitored(model, *arguments, needed=needed)
-    return _monitored(model, *arguments, needed=())
+                return monitored(needed)
+    return monitored(())
 
 
 @restarting
@@ -89,10 +89,14 @@ def _monitored(
 
     tasks: dict[Call, tuple[Segment, str, Callable[[Call], Figures]]] = {}
     for segment, (apart, summed) in zip(segments, in_each([Call(snapshot.aside, X, own.where) for own in segments], survey), strict=True):
-        if rows_in(segment.count):
-            tasks |= {Call(snapshot, X): (segment, name, partial(drift.figures, name, segment, apart)) for name in drift.variables}
+        for name in drift.variables:
+            if rows_in(segment.count):
+                tasks[Call(snapshot, X)] = segment, name, partial(drift.figures, name, segment, apart)
+            else:
+                lines[segment] |= _if_served(name, segment.count, {})
         if (summed := summed or segment.count).newer_rows_at:
-            lines[segment] |= _if_served("default_rate", summed, {})
+            for name in "default_rate", "predicted_rate", "auc":
+                lines[segment] |= _if_served(name, summed, {})
         else:
             tasks[Call(snapshot, X, segment.where)] = segment, "default_rate", partial(_rates, model, y)
     add(tasks)
@@ -121,17 +125,22 @@ def _rates(model: "LinearModel", y: str, call: Call) -> Figures:
     figures: Figures = {"default_rate": observed}
     if "spread" in result and (spread := Spread(*unpacked(result["spread"]).T)).counts.sum():
         rows = spread.counts.sum(keepdims=True)
-        predicted, error = (float(total[0] / rows[0]) for total in spread.sums_of_lowest(rows))
+        predicted, error = (float(total[0] / rows[0]) for total in spread.sums_of_lowest(rows, range_of(model)))
         if not math.isnan(predicted):
-            figures["reason predicted_rate"] = f"predicted_rate: is estimated from bands of the score, and off by at most {error:.2g}"
+            figures["reason predicted_rate"] = _estimated(error)
     return figures | ({} if math.isnan(predicted) else {"predicted_rate": predicted})
 
 
 def _ranking(model: "LinearModel", y: str, call: Call) -> Figures:
     found = model._validate(call, y, None)
-    bands = found.calibration
-    estimate = float(np.average(bands["predicted"], weights=bands["count"])) if hasattr(bands, "iloc") else math.nan
-    return {"auc": found.auc, "auc_low": found.auc_bounds[0], "auc_high": found.auc_bounds[1], "estimated rate": estimate}
+    figures: Figures = {"auc": found.auc, "auc_low": found.auc_bounds[0], "auc_high": found.auc_bounds[1]}
+    losses, doubts = Tally.of(cast(Result, call.question.result)).losses(range_of(model))
+    return figures | {"estimated rate": (losses[-1] / found.rows, doubts[-1] / found.rows)}
+
+
+def _estimated(error: float) -> str:
+    """The bound is rounded up."""
+    return f"predicted_rate: is estimated from bands of the score, and off by at most {math.ceil(error * 1e4) / 1e4:.4f}"
 
 
 class _Drift:
@@ -175,8 +184,10 @@ class _Drift:
 
 def _frame(lines: Mapping[Segment, Figures], drifts: Sequence[str]) -> Any:
     for line in lines.values():
-        if math.isnan(line.setdefault("predicted_rate", line.get("estimated rate", math.nan))) and "default_rate" in line:
-            line["reason predicted_rate"] = "predicted_rate: some lender refuses to sum the predictions in this segment"
+        if "default_rate" in line and "predicted_rate" not in line:
+            line["predicted_rate"], error = line.get("estimated rate", (math.nan, math.nan))
+            refused = "predicted_rate: some lender refuses to sum the predictions in this segment"
+            line["reason predicted_rate"] = refused if math.isnan(line["predicted_rate"]) else _estimated(error)
     names = ["rows", "psi", "default_rate", "predicted_rate", "auc", "auc_low", "auc_high", *drifts[1:]]
     columns: Figures = {name: [line.get(name, math.nan) for line in lines.values()] for name in names}
     columns["reason"] = ["; ".join(why for name, why in line.items() if name.startswith("reason ")) for line in lines.values()]

@@ -10,7 +10,8 @@ import numpy as np
 from . import _ages, _arguments, errors
 from ._labels import Matrix, table
 from ._library import Call, unpacked
-from ._ranking import Bands
+from ._possible import range_of
+from ._ranking import Bands, Tally
 from ._segments import in_each, leave_out_waiting, segments_of, why_unserved
 from ._snapshot import restarting
 from ._spread import Spread
@@ -79,7 +80,7 @@ def cutoffs(
             if by and unpacked(model._measure(call, y, {"measure": "means"})["means"])[0, 0] in (0, 1):
                 return None
             raise
-        return (is_by_periods and why_unserved(result)) or _Curve.of(result, exposure)
+        return (is_by_periods and why_unserved(result)) or _Curve.of(result, exposure, range_of(model))
 
     if is_by_periods:
         leave_out_waiting(snapshot, X)
@@ -107,60 +108,66 @@ def cutoffs(
 def _lines_of(own: "_Curve | str", wanted: list[float] | None, curves: Sequence["_Curve"]) -> list[dict[str, Any]]:
     if isinstance(own, str):
         return [{"wanted": one, "reason": own} for one in wanted or [math.nan]]
-    return [{"wanted": one, "reason": ""} | own.line_at(_edge_for(one, own, curves)) for one in wanted or own.edges.tolist()]
+    return [{"wanted": one} | own.line_at(_edge_for(one, own, curves)) for one in wanted or own.edges.tolist()]
 
 
 @dataclass(frozen=True)
 class _Curve:
-    """Totals up to each band's upper edge. `slack` is how many rows each count may be off, and NaN for an estimate."""
+    """Totals up to each band's upper edge."""
 
-    edges: Matrix
-    rows: Matrix
-    events: Matrix
-    slack: float
+    tally: Tally
     amounts: dict[str, Matrix]
 
+    @property
+    def edges(self) -> Matrix:
+        return self.tally.bands.upper[:-1]
+
     @staticmethod
-    def of(result: Result, exposure: str | None) -> "_Curve":
-        is_counted = "bins 0" in result
-        bands = Bands(*unpacked(result["bins 0" if is_counted else "estimated bins 0"]).T)
+    def of(result: Result, exposure: str | None, reach: tuple[float, float]) -> "_Curve":
+        is_counted, tally = "bins 0" in result, Tally.of(result)
+        bands = tally.bands
         if len(bands.upper) < 2:
             raise errors.TooFewRows(
                 "some lender has too few rows of each class to count them on both sides of any cut-off",
                 "Widen `where`, leave out `by`, or leave out small lenders. An owner can also declare the label an outcome.",
             )
-        slack = unpacked(result["counts 0"])[0, -1] if is_counted else math.nan
-        amounts = {"expected_loss": np.cumsum(bands.counts * bands.scores)}
-        # Blurring moves a few rows over the edge, and each band's mean score by a few rows' distance from its ends.
-        amounts["expected_loss_error"] = slack * np.cumsum(3 * np.minimum(bands.upper, 1))
+        losses, error = tally.losses(reach)
+        if is_counted:
+            # Blurring moves a few rows over the edge, and each band's mean score by a few rows' distance from its ends.
+            error = tally.rows_error * np.cumsum(3 * np.minimum(bands.upper, 1))
+        amounts = {"expected_loss": losses, "expected_loss_error": error}
         if exposure is not None:
             if not is_counted:
                 raise errors.CrossSiteRows(f"'{exposure}' cannot be summed by a score of both sides' columns", "Leave out `exposure`.")
             amounts = dict(zip(EXPOSURES, unpacked(result["exposures"]).T, strict=True))
         if "spread" in result:
-            amounts |= _estimated_losses(Spread(*unpacked(result["spread"]).T), bands, amounts)
-        return _Curve(bands.upper[:-1], np.cumsum(bands.counts), np.cumsum(bands.events), slack, amounts)
+            amounts |= _estimated_losses(Spread(*unpacked(result["spread"]).T), bands, amounts, reach)
+        return _Curve(tally, amounts)
 
-    def line_at(self, edge: float) -> dict[str, float]:
-        at = int(np.searchsorted(self.edges, edge))
-        approved, rate = self.rows[at], self.events[at] / self.rows[at]
+    def line_at(self, edge: float) -> dict[str, Any]:
+        at, (bands, rows_error, events_error) = int(np.searchsorted(self.edges, edge)), self.tally
+        approved, rows = bands.counts[: at + 1].sum(), bands.counts.sum()
+        rate, fewest = bands.events[: at + 1].sum() / approved, approved - rows_error[at]
+        amounts = {name: totals[at] for name, totals in self.amounts.items()}
+        withheld = [name for name in ("exposure", "expected_loss") if math.isnan(amounts.get(name, 0))]
         return {
             "cutoff": edge,
-            "approval_rate": approved / self.rows[-1],
+            "approval_rate": approved / rows,
             "bad_rate": rate,
             "approved": round(approved),
-            "approval_rate_error": self.slack / self.rows[-1],
-            "bad_rate_error": self.slack * (1 + rate) / (approved - self.slack),
-        } | {name: totals[at] for name, totals in self.amounts.items()}
+            "approval_rate_error": rows_error[at] / rows,
+            "bad_rate_error": min(1, (events_error[at] + rate * rows_error[at]) / fewest) if fewest > 0 else 1,
+            "reason": "; ".join(f"{name}: some lender refuses to sum it in the score's bands" for name in withheld),
+        } | amounts
 
 
-def _estimated_losses(spread: Spread, bands: Bands, amounts: dict[str, Matrix]) -> dict[str, Matrix]:
-    losses, error = spread.sums_of_lowest(np.cumsum(bands.counts))
+def _estimated_losses(spread: Spread, bands: Bands, amounts: dict[str, Matrix], reach: tuple[float, float]) -> dict[str, Matrix]:
+    losses, error = spread.sums_of_lowest(np.cumsum(bands.counts), reach)
     if "exposure" in amounts:
         # The large loans may lie at either end of their band.
         means, exposures = np.diff(losses, prepend=0) / bands.counts, np.diff(amounts["exposure"], prepend=0)
-        reach = np.maximum(means - np.maximum(bands.lower, 0), np.minimum(bands.upper, 1) - means)
-        losses, error = np.cumsum(exposures * means), np.cumsum(np.abs(exposures) * reach) + amounts["expected_loss_error"]
+        distance = np.maximum(means - np.clip(bands.lower, *reach), np.clip(bands.upper, *reach) - means)
+        losses, error = np.cumsum(exposures * means), np.cumsum(np.abs(exposures) * distance) + amounts["expected_loss_error"]
     return {"expected_loss": losses, "expected_loss_error": error + amounts["expected_loss_error"]}
 
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from . import _arguments, _ranking, errors
 from ._bins import Bin, Bins, bin_arguments, warn_if_moved
-from ._labels import table
+from ._labels import Matrix, table
 from ._library import Call, unpacked
 from ._ranking import UNKNOWN, Bands, Bounded
 from ._snapshot import Snapshot, restarting
@@ -98,20 +98,23 @@ def validate(
     return found
 
 
-def judged(result: Result, part: int, label: str, bins: Bins = 10) -> Any:
-    """What validate.dml found of the whole cohort, which is part 0, or of a fold. None if it could not judge that."""
+def judged(result: Result, part: int, label: str, bins: Bins = 10, possible: Matrix | None = None) -> Any:
+    """What validate.dml found of the whole cohort, which is part 0, or of a fold. None if it could not judge that.
+
+    `possible` are all the scores that a row could have, if they are known.
+    """
     if f"errors {part}" in result:
         rows, squares, variance, mae, observed, predicted, _ = unpacked(result[f"errors {part}"])[0].tolist()
         r2 = 1 - squares / variance if variance else math.nan
         return RegressionValidation(round(rows), r2, math.sqrt(squares), mae, observed, predicted)
     if f"counts {part}" not in result:
         return None
-    rows, events, weighted, slack = unpacked(result[f"counts {part}"])[0].tolist()
+    rows, events, weighted, slack, _ = unpacked(result[f"counts {part}"])[0].tolist()
     smooth = unpacked(result[f"ranking {part}"])[0].tolist()
     auc, ks = Bounded(*smooth[:3]).narrowed(UNKNOWN), Bounded(*smooth[3:6]).narrowed(UNKNOWN)
     calibration = roc = None
     if f"bins {part}" in result:
-        fine, kind = Bands(*unpacked(result[f"bins {part}"]).T), float if weighted else int
+        fine, kind = Bands(*unpacked(result[f"bins {part}"]).T).tied_by(possible), float if weighted else int
         if len(fine.counts) == 1 and not fine.tied[0] and math.isnan(auc.value):
             raise errors.TooFewRows(
                 f"some lender has too few rows of each class of '{label}' to tell how the scores rank them",

@@ -33,15 +33,37 @@ def model(tmp_path_factory):
         yield model
 
 
-def test_the_last_line_has_no_loans_of_a_later_month(model):
-    found = model.monitor("loans", "bad", baseline="month < 1", by="month")
-    dates = found.attrs["dates"]
-    assert dates["1", "rows"] == {"north": JANUARY}
-    assert found.rows["2"] == (BOOKS[dates["2", "rows"]["north"]].month == 2).sum()
-    assert found.default_rate["2"] == pytest.approx(BOOKS[dates["2", "default_rate"]["north"]].query("month == 2").bad.mean(), rel=1e-9)
+def test_a_period_has_the_newest_rows_figures_or_none(model):
+    with pytest.warns(UserWarning, match=r"newer rows at north \(read as of 2024-12-31\)"):
+        found = model.monitor("loans", "bad", baseline="month < 1", by="month")
+    assert list(found.index) == ["before 1", "1", "2", "3"] and found.attrs["dates"]["1", "rows"] == {"north": JANUARY}
+    served = BOOKS[JANUARY].query("month == 1")
+    assert (found.rows["1"], found.reason["1"]) == (len(served), "")
+    assert found.default_rate["1"] == pytest.approx(served.bad.mean(), rel=1e-9)
+    assert found.loc[["2", "3"]].drop(columns="reason").isna().all(axis=None)
+    assert all(f"{name}: not served yet" in found.reason[month] for month in "23" for name in ("rows", "psi", "default_rate", "auc"))
+
+
+def test_a_filter_leaves_no_line_for_a_period_outside_it(model):
+    assert list(model.monitor("loans", "bad", baseline="month < 1", by="month", where="month >= 1 and month < 2").index) == ["1"]
 
 
 def test_cutoffs_date_each_segment(model):
-    found = model.cutoffs("loans", "bad", by="month")
+    found = model.cutoffs("loans", "bad", at=0.2, by="month").set_index("segment")
     assert found.attrs["as_of"] == {"north": "2024-12-31"}
-    assert found.attrs["as_of_each"] == {"before 1": {"north": "2025-01-31"}, "1": {"north": "2025-01-31"}, "2": {"north": "2024-12-31"}}
+    assert [own["north"] for own in found.attrs["as_of_each"].values()] == ["2025-01-31"] * 2 + ["2024-12-31"] * 2
+    assert list(found.bad_rate.isna()) == list(found.reason.str.startswith("not served yet")) == [False, False, True, True]
+
+
+@pytest.mark.filterwarnings("error")
+def test_any_other_result_names_the_lenders_that_have_newer_rows(model):
+    client, args = model.client, {"data": "loans", "columns": "rate"}
+    assert client.count("loans") == len(BOOKS[JANUARY]) and client.run("library:count", args).newer_rows_at == []
+    for call in (
+        lambda: client.count("loans", where="month >= 3"),
+        lambda: client.run("library:count", args | {"where": "month >= 3"}),
+        lambda: larkspur.LogisticRegression(client=client).fit("loans", "bad", ["rate"], where="month < 3"),
+    ):
+        with pytest.warns(UserWarning, match="newer rows at north") as told:
+            call()
+        assert len(told) == 1

@@ -158,7 +158,7 @@ def test_monitoring_equals_pandas_in_each_quarter(model):
 
 
 def test_a_predicted_rate_that_no_site_gives_has_a_reason():
-    found = monitoring._frame({Segment("March", None, 900): {"default_rate": 0.03, "estimated rate": np.nan}}, ["psi"])
+    found = monitoring._frame({Segment("March", None, None): {"default_rate": 0.03, "estimated rate": (np.nan, np.nan)}}, ["psi"])
     assert np.isnan(found.predicted_rate["March"]) and found.reason["March"].startswith("predicted_rate: ")
 
 

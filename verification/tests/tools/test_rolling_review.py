@@ -15,7 +15,6 @@ from sklearn.metrics import roc_auc_score
 
 from ...harness.cluster import running_cluster
 from ...harness.command import larkspur as command
-from ..known.marks import known_issue
 from .books import write
 from .rolling_book import MONTH_ENDS, POLICY, RollingBook
 
@@ -110,7 +109,6 @@ def test_a_scorecard_still_gets_its_cutoffs(card, scored, exposure):
         assert not exposure or abs(line.exposure - approved.amount.sum()) <= line.exposure_error
 
 
-@known_issue("E83: the lowest band's estimated loss can be over 5% off", "the lowest band")
 def test_the_lowest_cutoffs_loss_is_as_near_as_the_others(card, scored):
     line = card.cutoffs("loans", "bad").iloc[0]
     assert line.expected_loss == pytest.approx(scored.p[scored.p <= line.cutoff].sum(), rel=0.05), "the lowest band"
@@ -129,7 +127,8 @@ def test_the_new_month_can_be_monitored(model, january):
     dates = found.attrs["dates"]
     assert [dates["2024-10-01", "rows"][lender] for lender in LARGE] == [JANUARY, JANUARY], "the new month is not served"
     assert found.rows.item() == len(BOOK.pooled(dates["2024-10-01", "rows"]).query(last))
-    assert found.default_rate.item() == pytest.approx(BOOK.pooled(dates["2024-10-01", "default_rate"]).query(last).bad.mean(), rel=1e-9)
+    assert pd.isna(found.default_rate.item()) and "default_rate: not served yet" in found.reason.item()
+    assert DECEMBER in dates["2024-10-01", "default_rate"].values() and found.attrs["left_out"] == [SMALL]
 
 
 def test_an_owner_scores_the_version_that_is_served_while_another_waits(cluster, model, january, tmp_path):

@@ -67,14 +67,17 @@ def test_each_new_month_is_monitored_at_once(cluster, models, tmp_path, day):
         assert dates[found.index[-1], "rows"] == dates[found.index[-1], "psi"] == dict.fromkeys(LENDERS, day)
         for (label, line), start in zip(found.iterrows(), starts, strict=True):
             where = f'issued >= "{label}" and issued < "{(start + starts.freq).date()}"'
-            assert line.rows == len(BOOK.pooled(dates[label, "rows"]).query(where))
-            assert line.default_rate == pytest.approx(BOOK.pooled(dates[label, "default_rate"]).query(where).bad.mean(), rel=1e-9)
-            assert ("default_rate: some lender's rows are as of" in line.reason) == (min(dates[label, "default_rate"].values()) < day)
+            newest = BOOK.pooled(dict.fromkeys(LENDERS, day)).query(where)
+            for figure, value in {"rows": len(newest), "default_rate": newest.bad.mean()}.items():
+                is_old = min(dates[label, figure].values()) < day
+                assert line[figure] == pytest.approx(np.nan if is_old else value, rel=1e-9, nan_ok=True)
+                assert (f"{figure}: not served yet" in line.reason) == is_old
             for figure, values_of in {
                 "psi": lambda rows, model=model: pd.Series(model.predict_proba(rows)[:, 1]),
                 "psi rate": lambda rows: rows.rate,
             }.items():
                 table = found.attrs["tables"][label, figure]
+                assert np.isnan(line[figure]) == (min(dates[label, figure].values()) < day)
                 assert_counts(table, "actual", dates[label, figure], where, values_of)
                 assert_counts(table, "expected", dates[label, f"baseline of {figure}"], BASELINE, values_of)
 
@@ -102,9 +105,12 @@ def test_a_model_is_still_fitted_and_reviewed_on_the_baseline(models):
     found = refit.fit("months", "bad", ["rate", "home"], where=BASELINE).validate("months", "bad", where=BASELINE)
     rows = BOOK.pooled(found.as_of).query(BASELINE)
     assert found.auc_bounds[0] <= metrics.roc_auc_score(rows.bad, refit.predict_proba(rows)[:, 1]) <= found.auc_bounds[1]
-    with pytest.warns(UserWarning, match="only one class of 'bad': 2025-01-01"):
+    with pytest.warns(UserWarning, match="only one class of 'bad': 2025-04-01"):
         cutoffs = refit.cutoffs("months", "bad", by="issued")
-    assert list(cutoffs.segment.unique()) == ["before 2024-07-01", "2024-07-01", "2024-10-01"]
+    assert list(cutoffs.segment.unique()) == ["before 2024-07-01", "2024-07-01", "2024-10-01", "2025-01-01", "2025-02-01", "2025-03-01"]
+    for line in cutoffs.itertuples():
+        is_old = min(cutoffs.attrs["as_of_each"][line.segment].values()) < str(MONTH_ENDS[4])
+        assert np.isnan(line.bad_rate) == line.reason.startswith("not served yet") == is_old
 
 
 def test_the_newest_period_is_compared_with_a_baseline_that_waits(models):

@@ -58,7 +58,7 @@ public final class Naming {
         Labels first = given.getFirst();
         Labels second = given.get(Math.min(1, given.size() - 1));
         Labels labels = switch (call.name()) {
-            case "[", "[<-", "removeEmpty", "setNames" -> Labels.of(result);
+            case "[", "[<-", "removeEmpty", "setNames", "siteRows" -> Labels.of(result);
             case "==" -> Labels.of(result).isEmpty() ? cellwise(given, result) : Labels.of(result);
             case "as.matrix", "ifRefused", "atSite", "localCohort", "subset" -> first;
             case "ifelse" ->
@@ -80,8 +80,7 @@ public final class Naming {
                         .turned();
             case "table", "ctable" -> new Labels(groups(call, first, false), groups(call, second, first.isEmpty()));
             case "aggregate" -> new Labels(groups(call, second, false), plain(first.cols()));
-            case "order", "rev", "matrix", "outer", "quantile", "fold", "siteRows", "lower.tri", "upper.tri" ->
-                Labels.NONE;
+            case "order", "rev", "matrix", "outer", "quantile", "fold", "lower.tri", "upper.tri" -> Labels.NONE;
             // One case with a guard would have the name compared with each of the others in turn.
             default ->
                 call.name().startsWith("row")

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.FederationMap;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.rows.RowExpr;
@@ -17,27 +18,33 @@ import org.larkspur.language.value.Central;
 import org.larkspur.language.value.Columns;
 import org.larkspur.language.value.Errors;
 import org.larkspur.language.value.Graph;
+import org.larkspur.language.value.Labels;
 import org.larkspur.language.value.Lazy;
 import org.larkspur.language.value.RowSet;
 import org.larkspur.language.value.Rows;
 import org.larkspur.language.value.Value;
 
-/** The functions that tell where a row value lies, and that take one site's part of it, without naming any site. */
+/** The functions that tell where a row value lies, and that take one site's part of it, without being given any site's name. */
 final class RowLocations {
     private RowLocations() {}
 
     static void defineIn(Library library) {
-        library.define(
-                "siteRows",
-                "X",
-                call -> Central.of(Matrix.row(holders(call, rows(call, call.value("X"))).stream()
-                        .mapToDouble(Holding::rows)
-                        .toArray())));
+        library.define("siteRows", "X", RowLocations::siteRows);
         library.define("atSite", "X, k", RowLocations::atSite);
         library.define("is.local", "X, ...", RowLocations::isLocal);
         library.define("localCohort", "X, beside?", RowLocations::localCohort);
         library.define("subset", "X, select", RowLocations::subset);
         library.define("foldCombinations", "X", RowLocations::foldCombinations);
+    }
+
+    private static Value siteRows(Call call) {
+        List<Holding> holders = holders(call, rows(call, call.value("X")));
+        List<Column> names = holders.stream()
+                .map(holding -> new Column(holding.site().name(), Column.Kind.NUMBER, List.of()))
+                .toList();
+        return new Labels(List.of(), names)
+                .on(Central.of(
+                        Matrix.row(holders.stream().mapToDouble(Holding::rows).toArray())));
     }
 
     private static Value atSite(Call call) {
