@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from . import errors
+from . import _arguments, errors
 from ._coding import date_text
 from ._expressions import COMPARISONS, Term
 from ._library import Call, side_by_side
@@ -120,7 +120,28 @@ def _checked(
         obstacles.append(obstacle)
     if label and not obstacles:
         obstacles += _thin_classes(Call(snapshot, dataset, where), first, label)
+    if label and not obstacles:
+        obstacles += _together(client, selection, label, columns, where=where, sample_weight=sample_weight, offset=offset)
     return Check(obstacles)
+
+
+def _together(client: "Client", selection: Selection, label: str, columns: Columns, **rows: str | None) -> list[Obstacle]:
+    """Some rules are for pairs of columns, or for a join. Only a fit meets them, so one is begun, and stopped after a step."""
+    from .linear import LogisticRegression, Ridge
+
+    variable = selection.variable(label)
+    model = (LogisticRegression if variable.levels else Ridge)(max_iter=1, client=client)
+    warnings = _arguments.HELD.set([])
+    try:
+        model.fit(selection.dataset.name, label, columns, **rows)
+    except (errors.PolicyDenied, errors.CrossSiteRows, errors.KeyMismatch) as error:
+        return [Obstacle("the columns together", _sites_of(error), _reason_of(error), {})]
+    except (errors.TooFewRows, errors.NumericallyUnstable, errors.ScriptError, errors.LimitExceeded, ValueError):
+        # These depend on the model's options, and no policy is the cause.
+        pass
+    finally:
+        _arguments.HELD.reset(warnings)
+    return []
 
 
 def _thin_classes(call: Call, first: str, label: str) -> list[Obstacle]:

@@ -111,3 +111,19 @@ def test_parquets_endless_dates_are_endless(model):
     scores = model.predict(rest | {"due": ["infinity", "-infinity", None]})
     for unit, most in ("D", 2**31 - 1), ("us", 2**63 - 1):
         assert_array_equal(model.predict(rest | {"due": np.array([most, -most, "NaT"], f"datetime64[{unit}]")}), scores)
+
+
+def test_whole_numbers_that_numpy_cannot_take_are_read_one_by_one(model):
+    class Int128Series:
+        """As that of Polars."""
+
+        dtype = "Int128"
+
+        def __array__(self, *_, **__):
+            raise RuntimeError("not implemented")
+
+        def to_list(self):
+            return [1, None, 2**100]
+
+    rest = {"due": ["2023-01-05"] * 3, "paid": [True] * 3, "purpose": ["car"] * 3}
+    assert_array_equal(model.predict(rest | {"rate": Int128Series()}), model.predict(rest | {"rate": [1.0, np.nan, 2.0**100]}))

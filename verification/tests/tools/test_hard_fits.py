@@ -11,6 +11,7 @@ from scipy.special import expit, log_ndtr
 from scipy.stats import norm
 
 from ...harness.cluster import running_cluster
+from ..known.marks import known_issue
 from .ranking import assert_ranks
 
 ROWS = 8000
@@ -149,6 +150,12 @@ def test_errors_that_rest_on_an_estimated_block_are_marked(client, tmp_path):
     for summary in model.summary(), larkspur.load(tmp_path / "model.json").summary():
         assert summary.approximate.all()
         assert_allclose(summary.std_error, _exact_errors(model), rtol=0.02)
+
+
+@known_issue("N8: a standard error that rests on an estimated block has no bound", "neither exact nor NaN")
+def test_a_standard_error_is_exact_or_nan(client):
+    model = LogisticRegression(penalty=None, client=client).fit("loans", "y", ["x", *TEXT])
+    assert not (abs(model.summary().std_error / _exact_errors(model) - 1) > 1e-9).any(), "neither exact nor NaN"
 
 
 def test_closely_related_columns_whose_block_is_withheld_get_no_errors(client):
