@@ -540,6 +540,21 @@
 - [6602](6602-newton-with-withheld-blocks.md) Newton's steps, and standard errors, where blocks of the Hessian are withheld
 - [7200](7200-K19-fit-the-remainder.md) K19: fit the remainder, and guess nothing
 - [7800](7800-a-models-review.md) A model's review, without a new guard
+- [9201](9201-RO2-compare-on-two-versions.md) RO2: compare validated on two versions
+- [9202](9202-RO3-a-fit-mixed-two-versions.md) RO3: a fit mixed two versions
+- [9203](9203-RO5-a-month-from-some-lenders.md) RO5: monitor described a month from only some lenders
+- [9204](9204-RO6-an-old-default-rate.md) RO6: monitor passed an old default rate for current
+- [9205](9205-RO7-cutoffs-dated-a-segment-too-late.md) RO7: cutoffs dated a segment later than its rows
+- [9206](9206-RO8-older-rows-in-silence.md) RO8: calls were answered from older rows in silence
+- [9207](9207-WA7-score-took-an-endless-date-for-a-gap.md) WA7: score took an endless date for a gap
+- [9208](9208-WA9-where-able-dropped-able-lenders.md) WA9: where_able dropped able lenders
+- [9209](9209-WA11-a-resumed-check-was-true.md) WA11: a resumed check was always true
+- [9210](9210-WA12-an-estimate-passed-for-exact.md) WA12: monitor gave an estimate as exact
+- [9211](9211-E83-the-lowest-bands-loss.md) E83: the lowest band's estimated loss, and the AUC of few scores
+- [9212](9212-C33-a-shift-beside-a-common-value.md) C33: a shift beside a common value
+- [9213](9213-ST12-a-month-without-outcomes.md) ST12: a month without outcomes ended monitor
+- [9214](9214-ST16-check-passed-a-denied-fit.md) ST16: check passed a fit that was denied
+- [9215](9215-N8-approximate-standard-errors-stay.md) N8: approximate standard errors still have no bound *(record)*
 
 ## Partners' columns (`joins`)
 
@@ -719,6 +734,7 @@
 - [3906](3906-T38-a-flipped-digit-in-the-served-ranges.md) T38: A flipped digit in the served ranges refused every masked product
 - [7000](7000-rolling-books.md) A version serves once it has cover, and each view has its own
 - [8100](8100-a-version-serves-some-cuts.md) A version serves some of a view's cuts
+- [9200](9200-a-site-says-that-it-has-newer-rows.md) A site says that it has newer rows
 
 ## Spark workers (`workers`)
 
