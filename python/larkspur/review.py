@@ -7,15 +7,17 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _arguments, errors
+from . import _ages, _arguments, errors
 from ._labels import Matrix, table
 from ._library import Call, unpacked
-from ._ranking import Bands
-from ._segments import Segment, in_each, segments_of
-from ._snapshot import as_text, restarting
+from ._possible import range_of
+from ._ranking import Bands, Tally
+from ._segments import in_each, leave_out_waiting, segments_of, why_unserved
+from ._snapshot import restarting
 from ._spread import Spread
 from .client import connect
 from .job import Result
+from .summaries import counting
 from .validation import Validation
 
 if TYPE_CHECKING:
@@ -23,6 +25,9 @@ if TYPE_CHECKING:
 
 FINEST = 10**6
 """As `bins`, it merges none."""
+
+FIGURES = "cutoff", "approval_rate", "bad_rate", "approved", "approval_rate_error", "bad_rate_error"
+EXPOSURES = "exposure", "expected_loss", "exposure_error", "expected_loss_error"
 
 SHARED_WITHIN = 2
 """Segments get the same cut-off if they can all be counted at one whose odds are within this factor of the wanted one's."""
@@ -52,95 +57,117 @@ def cutoffs(
     Each of `at` moves to the nearest edge at which the sites count both classes, which "cutoff" gives. By default every
     such edge has a row. `by` names a declared column, for rows by segment. "expected_loss" sums the approved rows' predictions
     times their `exposure`, or times 1. The pooled rows' own figures lie within the "_error" columns of these.
+    A period whose newest rows or outcomes some lender does not serve yet has NaN, and "reason" says so.
     """
     model._require_classes("cutoffs")
     model._require_fit()
     wanted = None if at is None else _probabilities(at)
     snapshot = model._snapshot()
+    is_by_periods = by is not None and snapshot.select(X, where).variable(by).kind in ("number", "date")
 
-    def curve_of(call: Call) -> _Curve | None:
+    def curve_of(call: Call) -> _Curve | str | None:
+        """Or why a period has none. None for a segment that is left out."""
         call.require_number("exposure", exposure)
+        if is_by_periods and (why := why_unserved(counting(call))):
+            return why
         args = {"measure": "bands", "bins": FINEST, "exposure": call.column("exposure", exposure)}
         try:
-            return _Curve.of(model._measure(call, y, args), exposure)
-        except errors.ScriptError:
+            result = model._measure(call, y, args)
+        except errors.ScriptError as fault:
+            if by and hasattr(call, "question") and call.question.lacks_labels:
+                return fault.message
             # A month that has only just been lent has no defaults.
             if by and unpacked(model._measure(call, y, {"measure": "means"})["means"])[0, 0] in (0, 1):
                 return None
             raise
+        return (is_by_periods and why_unserved(result)) or _Curve.of(result, exposure, range_of(model))
 
-    segments = segments_of(snapshot, X, by, where) if by else [Segment("all", where)]
-    found = dict(zip(segments, in_each([Call(snapshot, X, segment.where) for segment in segments], curve_of), strict=True))
-    segments, curves = [segment for segment in found if found[segment]], [curve for curve in found.values() if curve]
-    if not curves:
+    if is_by_periods:
+        leave_out_waiting(snapshot, X)
+    cohorts = {segment.label: segment.where for segment in segments_of(snapshot, X, by, where, newest=is_by_periods)} if by else {"all": where}
+    calls = {label: Call(snapshot, X, cohort) for label, cohort in cohorts.items()}
+    found = dict(zip(calls, in_each(list(calls.values()), curve_of), strict=True))
+    shown = {label: own for label, own in found.items() if own}
+    if not shown:
         raise ValueError(f"no segment of '{by}' has both classes of '{y}'")
-    if of_one_class := [segment.label for segment in found if not found[segment]]:
+    if of_one_class := [label for label in found if label not in shown]:
         _arguments.warn(f"left out the segments that have only one class of '{y}': {', '.join(of_one_class)}")
-    lines = [
-        ({"segment": segment.label} if by else {}) | {"wanted": one} | curve.line_at(_edge_for(one, curve, curves))
-        for segment, curve in zip(segments, curves, strict=True)
-        for one in (curve.edges.tolist() if wanted is None else wanted)
-    ]
-    if moved := dict.fromkeys(f"{line['wanted']:g} to {line['cutoff']:g}" for line in lines if line["wanted"] != line["cutoff"]):
+    curves = [own for own in shown.values() if isinstance(own, _Curve)]
+    lines = [{"segment": label} | line for label, own in shown.items() for line in _lines_of(own, wanted, curves)]
+    if moved := dict.fromkeys(f"{line['wanted']:g} to {line['cutoff']:g}" for line in lines if "cutoff" in line and line["wanted"] != line["cutoff"]):
         _arguments.warn(f"cut-offs were moved to edges at which the sites can count: {', '.join(moved)}")
-    frame = table({name: [line[name] for line in lines] for name in lines[0]}, range(len(lines)))
+    amounts = ("expected_loss", "expected_loss_error") if exposure is None else EXPOSURES
+    names = [*["segment"] * bool(by), "wanted", *FIGURES, *amounts, *["reason"] * any(line["reason"] for line in lines)]
+    frame = table({name: [line.get(name, math.nan) for line in lines] for name in names}, range(len(lines)))
     if by and hasattr(frame, "attrs"):
-        frame.attrs["as_of_each"] = {segment.label: as_text(segment.as_of) for segment in segments}
+        results = {label: calls[label].question.result for label in shown}
+        frame.attrs["as_of_each"] = {label: _ages.as_text(result.as_of) for label, result in results.items() if result}
     return frame
+
+
+def _lines_of(own: "_Curve | str", wanted: list[float] | None, curves: Sequence["_Curve"]) -> list[dict[str, Any]]:
+    if isinstance(own, str):
+        return [{"wanted": one, "reason": own} for one in wanted or [math.nan]]
+    return [{"wanted": one} | own.line_at(_edge_for(one, own, curves)) for one in wanted or own.edges.tolist()]
 
 
 @dataclass(frozen=True)
 class _Curve:
-    """Totals up to each band's upper edge. `slack` is how many rows each count may be off, and NaN for an estimate."""
+    """Totals up to each band's upper edge."""
 
-    edges: Matrix
-    rows: Matrix
-    events: Matrix
-    slack: float
+    tally: Tally
     amounts: dict[str, Matrix]
 
+    @property
+    def edges(self) -> Matrix:
+        return self.tally.bands.upper[:-1]
+
     @staticmethod
-    def of(result: Result, exposure: str | None) -> "_Curve":
-        is_counted = "bins 0" in result
-        bands = Bands(*unpacked(result["bins 0" if is_counted else "estimated bins 0"]).T)
+    def of(result: Result, exposure: str | None, reach: tuple[float, float]) -> "_Curve":
+        is_counted, tally = "bins 0" in result, Tally.of(result)
+        bands = tally.bands
         if len(bands.upper) < 2:
             raise errors.TooFewRows(
                 "some lender has too few rows of each class to count them on both sides of any cut-off",
                 "Widen `where`, leave out `by`, or leave out small lenders. An owner can also declare the label an outcome.",
             )
-        slack = unpacked(result["counts 0"])[0, -1] if is_counted else math.nan
-        amounts = {"expected_loss": np.cumsum(bands.counts * bands.scores)}
-        # Blurring moves a few rows over the edge, and each band's mean score by a few rows' distance from its ends.
-        amounts["expected_loss_error"] = slack * np.cumsum(3 * np.minimum(bands.upper, 1))
+        losses, error = tally.losses(reach)
+        if is_counted:
+            # Blurring moves a few rows over the edge, and each band's mean score by a few rows' distance from its ends.
+            error = tally.rows_error * np.cumsum(3 * np.minimum(bands.upper, 1))
+        amounts = {"expected_loss": losses, "expected_loss_error": error}
         if exposure is not None:
             if not is_counted:
                 raise errors.CrossSiteRows(f"'{exposure}' cannot be summed by a score of both sides' columns", "Leave out `exposure`.")
-            names = "exposure", "expected_loss", "exposure_error", "expected_loss_error"
-            amounts = dict(zip(names, unpacked(result["exposures"]).T, strict=True))
+            amounts = dict(zip(EXPOSURES, unpacked(result["exposures"]).T, strict=True))
         if "spread" in result:
-            amounts |= _estimated_losses(Spread(*unpacked(result["spread"]).T), bands, amounts)
-        return _Curve(bands.upper[:-1], np.cumsum(bands.counts), np.cumsum(bands.events), slack, amounts)
+            amounts |= _estimated_losses(Spread(*unpacked(result["spread"]).T), bands, amounts, reach)
+        return _Curve(tally, amounts)
 
-    def line_at(self, edge: float) -> dict[str, float]:
-        at = int(np.searchsorted(self.edges, edge))
-        approved, rate = self.rows[at], self.events[at] / self.rows[at]
+    def line_at(self, edge: float) -> dict[str, Any]:
+        at, (bands, rows_error, events_error) = int(np.searchsorted(self.edges, edge)), self.tally
+        approved, rows = bands.counts[: at + 1].sum(), bands.counts.sum()
+        rate, fewest = bands.events[: at + 1].sum() / approved, approved - rows_error[at]
+        amounts = {name: totals[at] for name, totals in self.amounts.items()}
+        withheld = [name for name in ("exposure", "expected_loss") if math.isnan(amounts.get(name, 0))]
         return {
             "cutoff": edge,
-            "approval_rate": approved / self.rows[-1],
+            "approval_rate": approved / rows,
             "bad_rate": rate,
             "approved": round(approved),
-            "approval_rate_error": self.slack / self.rows[-1],
-            "bad_rate_error": self.slack * (1 + rate) / (approved - self.slack),
-        } | {name: totals[at] for name, totals in self.amounts.items()}
+            "approval_rate_error": rows_error[at] / rows,
+            "bad_rate_error": min(1, (events_error[at] + rate * rows_error[at]) / fewest) if fewest > 0 else 1,
+            "reason": "; ".join(f"{name}: some lender refuses to sum it in the score's bands" for name in withheld),
+        } | amounts
 
 
-def _estimated_losses(spread: Spread, bands: Bands, amounts: dict[str, Matrix]) -> dict[str, Matrix]:
-    losses, error = spread.sums_of_lowest(np.cumsum(bands.counts))
+def _estimated_losses(spread: Spread, bands: Bands, amounts: dict[str, Matrix], reach: tuple[float, float]) -> dict[str, Matrix]:
+    losses, error = spread.sums_of_lowest(np.cumsum(bands.counts), reach)
     if "exposure" in amounts:
         # The large loans may lie at either end of their band.
         means, exposures = np.diff(losses, prepend=0) / bands.counts, np.diff(amounts["exposure"], prepend=0)
-        reach = np.maximum(means - np.maximum(bands.lower, 0), np.minimum(bands.upper, 1) - means)
-        losses, error = np.cumsum(exposures * means), np.cumsum(np.abs(exposures) * reach) + amounts["expected_loss_error"]
+        distance = np.maximum(means - np.clip(bands.lower, *reach), np.clip(bands.upper, *reach) - means)
+        losses, error = np.cumsum(exposures * means), np.cumsum(np.abs(exposures) * distance) + amounts["expected_loss_error"]
     return {"expected_loss": losses, "expected_loss_error": error + amounts["expected_loss_error"]}
 
 
