@@ -51,10 +51,9 @@ public record NumberedVersion(long number, DataVersion version, Map<String, Long
                 .build();
     }
 
-    /** Whether both have the same rows and, as far as is known, read the next file alike. */
+    /** Whether both have the same rows and, as far as is known, read the next file alike. The other may know more: its fills. */
     public boolean hasContentOf(NumberedVersion other) {
-        return version.equals(other.version)
-                && (schemas.isEmpty() || other.schemas.isEmpty() || schemas.equals(other.schemas));
+        return version.equals(other.version) && (other.schemas.isEmpty() || other.schemas.startsWith(schemas));
     }
 
     /** Such as "version 5875c33d ('loans': 2,000 rows)". */

@@ -93,6 +93,7 @@ public final class VersionArchive {
     /** Leaves out what the site works out or forgets by itself, so that one full export gives the hash of many appends. Empty if a schema is lost. */
     String hashOfSchemas(Publication publication, List<DataVersion> waiting, Secret siteSecret) throws IOException {
         StringBuilder text = new StringBuilder("schemas");
+        StringBuilder fills = new StringBuilder();
         waiting.forEach(text::append);
         for (Publication.Part part : publication.ownParts()) {
             if (part.needsCopy() && !isSchema(schema(part.schema()), part.schema())) {
@@ -104,8 +105,13 @@ public final class VersionArchive {
                     .withFormat(kept.format().withoutRows())
                     .withBorrower(kept.borrower())
                     .json()));
+            if (!kept.fills().isEmpty()) {
+                fills.append(part.dataset()).append(kept.fills());
+            }
         }
-        return HexFormat.of().formatHex(siteSecret.derive(text.toString()), 0, 8);
+        // The fills have a hash of their own at the end, since records exist that do not know of them.
+        return HexFormat.of().formatHex(siteSecret.derive(text.toString()), 0, 8)
+                + (fills.isEmpty() ? "" : HexFormat.of().formatHex(siteSecret.derive("fills " + fills), 0, 8));
     }
 
     /** A schema holds for the dataset's next file too. Without it, the columns that it skips would be served. */

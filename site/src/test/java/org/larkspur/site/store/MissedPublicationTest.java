@@ -57,12 +57,18 @@ class MissedPublicationTest {
                 .isEqualTo(confirmed.version());
     }
 
-    @Test
-    void aPublicationOfAFormatAloneIsMissedToo() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPublicationOfAFormatOrAFillAloneIsMissedToo(boolean isFill) throws IOException {
         Disks disks = new Disks(root);
         Path first = disks.csv("first", "loans", 1);
         Path next = disks.csv("next", "loans", 1);
-        Files.writeString(next.resolve("loans.format.json"), "{\"missing\": [\"-999\"]}");
+        if (isFill) {
+            Files.writeString(first.resolve("loans.schema.json"), "{\"fills\": {\"a\": 40}}");
+            Files.writeString(next.resolve("loans.schema.json"), "{\"fills\": {\"a\": 45}}");
+        } else {
+            Files.writeString(next.resolve("loans.format.json"), "{\"missing\": [\"-999\"]}");
+        }
         NumberedVersion confirmed;
         try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), first)) {
             store.publish(next);
@@ -75,6 +81,20 @@ class MissedPublicationTest {
             assertThat(store.behind()).as("format lost").isPresent();
             assertThat(store.behind().orElseThrow()).contains("another schema or format");
             store.publish(next);
+            assertThat(store.behind()).isEmpty();
+        }
+    }
+
+    @Test
+    void aRecordWithoutAHashOfTheFillsStillMatches() throws IOException {
+        Disks disks = new Disks(root);
+        Path export = disks.csv("first", "loans", 1);
+        Files.writeString(export.resolve("loans.schema.json"), "{\"fills\": {\"a\": 45}}");
+        try (SiteStore store = SiteStore.open(disks.settings(Duration.ZERO), export)) {
+            NumberedVersion own =
+                    new VersionFiles(disks.settings(Duration.ZERO)).record().latest();
+            store.compareWith(new NumberedVersion(
+                    5, own.version(), own.rows(), own.schemas().substring(0, 16)));
             assertThat(store.behind()).isEmpty();
         }
     }
