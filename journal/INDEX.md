@@ -747,6 +747,7 @@
 - [7000](7000-rolling-books.md) A version serves once it has cover, and each view has its own
 - [8100](8100-a-version-serves-some-cuts.md) A version serves some of a view's cuts
 - [9200](9200-a-site-says-that-it-has-newer-rows.md) A site says that it has newer rows
+- [9404](9404-RO10-old-disks-undo-a-fill.md) RO10: Old disks undid a published fill in silence
 - [9511](9511-ER9-two-datasets-of-a-book-share-a-column.md) ER9: a column that two datasets share blocked an erasure
 - [9512](9512-LO1-the-folder-of-tables-was-not-synced.md) LO1: a confirmed publication was not durable on the state disk
 
