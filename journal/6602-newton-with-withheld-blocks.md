@@ -1,6 +1,6 @@
 # Newton's steps, and standard errors, where blocks of the Hessian are withheld
 
-Component: library. Status: current.
+Component: library. Status: superseded in part by [9215](9215-N8-standard-errors-without-a-bound.md).
 
 Replaces the method of [0256](0256-fitting-without-the-hessian.md), and the verdict of [1441](1441-no-standard-error-without-a-bound.md).
 

@@ -537,7 +537,7 @@
 - [6300](6300-K19-a-remainder-must-be-rounding-and-say-nothing.md) K19: a remainder must be rounding, and say nothing of the label *(superseded by [7200](7200-K19-fit-the-remainder.md))*
 - [6500](6500-the-library-reads-certified-bins.md) The library reads certified bins, and no longer searches
 - [6601](6601-leaving-out-lenders-that-cannot-answer.md) Leaving out the lenders that cannot answer
-- [6602](6602-newton-with-withheld-blocks.md) Newton's steps, and standard errors, where blocks of the Hessian are withheld
+- [6602](6602-newton-with-withheld-blocks.md) Newton's steps, and standard errors, where blocks of the Hessian are withheld *(superseded in part by [9215](9215-N8-standard-errors-without-a-bound.md))*
 - [7200](7200-K19-fit-the-remainder.md) K19: fit the remainder, and guess nothing
 - [7800](7800-a-models-review.md) A model's review, without a new guard
 - [9201](9201-RO2-compare-on-two-versions.md) RO2: compare validated on two versions
@@ -554,7 +554,9 @@
 - [9212](9212-C33-a-shift-beside-a-common-value.md) C33: a shift beside a common value
 - [9213](9213-ST12-a-month-without-outcomes.md) ST12: a month without outcomes ended monitor
 - [9214](9214-ST16-check-passed-a-denied-fit.md) ST16: check passed a fit that was denied
-- [9215](9215-N8-approximate-standard-errors-stay.md) N8: approximate standard errors still have no bound *(record)*
+- [9215](9215-N8-standard-errors-without-a-bound.md) N8: standard errors were estimates with no bound
+- [9216](9216-WA17-a-lenders-column-for-the-partners.md) WA17: score took a lender's column for the partner's
+- [9217](9217-where-able-named-a-request-id-that-failed.md) where_able named a request id that then failed
 
 ## Partners' columns (`joins`)
 

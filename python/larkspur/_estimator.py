@@ -143,6 +143,7 @@ class Estimator(Preparation):
         self.result_ = result
         self._encoders = encoders
         self.left_out_ = _able.left_out()
+        self.datasets_read_ = sorted(selection.datasets_read | {selection.dataset.name})
         self.as_of_ = dict(result.as_of)
         self.feature_names_in_ = np.array([column.name for column in self._inputs()], dtype=object)
         self.short_names_ = {name: short for name in self.feature_names_in_ if (short := selection.short_name(name))}

@@ -47,7 +47,9 @@ class Fit(NamedTuple):
 class LinearModel(Estimator):
     max_iter: int = 100
 
+    stderr_is_withheld_ = False
     stderr_is_approximate_ = False
+    """True only of a model that an earlier release has saved."""
 
     share = review.share
     cutoffs = review.cutoffs
@@ -107,7 +109,7 @@ class LinearModel(Estimator):
             first, last = last, last + len(model.feature_names_) + 1
             model._keep_coefficients(result["coefficients"][first:last], f" without fold {member + 1}" if folds else "")
             has_hessian = result.args.get("hessian", True) and ("model_pairs" not in result or result["model_pairs"][member].item())
-            model.stderr_is_approximate_ = not has_hessian and not np.isnan([*model.coef_stderr_, model.intercept_stderr_]).all()
+            model.stderr_is_withheld_ = not has_hessian and bool(np.isnan(model.coef_stderr_).all())
             used = [encoder.variable for encoder in encoders]
             model.across_sites_ = len({selection.sites(variable) for variable in [label, *used]}) > 1
             model.in_job_ = {
@@ -123,10 +125,14 @@ class LinearModel(Estimator):
     def summary(self) -> Any:
         """The coefficients, with standard errors and two-sided tests by the normal law. The intercept comes last.
 
-        Where a standard error is not known, it and its test are NaN. Where the sites withheld part of the Hessian, a further
-        column "approximate" marks those that rest on an estimate of it.
+        Where a standard error is not known, it and its test are NaN. A warning says so if the sites withheld part of the Hessian.
         """
         self._require_fit()
+        if self.stderr_is_withheld_:
+            _arguments.warn(
+                "the standard errors are NaN: the sites withhold part of the Hessian, as a rule since some lender has only a few rows in a "
+                'pair of levels. For exact ones use encoding="woe", take fewer text columns, raise min_frequency, or leave out small lenders.'
+            )
         estimate, error = np.append(self.coef_, self.intercept_), np.append(self.coef_stderr_, self.intercept_stderr_)
         columns = {"coefficient": estimate, "std_error": error, "z": estimate / error}
         columns["p_value"] = np.array([math.erfc(abs(z) / math.sqrt(2)) for z in columns["z"]])
@@ -370,6 +376,7 @@ class LinearModel(Estimator):
         self, call: Call, procedure: str, args: Mapping[str, Any], tolerance: float | None = None
     ) -> Result:
         """Names the job that fitted the model. If that cannot serve, as when it has expired, the model is typed in."""
+        self._require_not_beside(call.selection.dataset.name)
         variables, coefficients = [encoder.variable for encoder in self._encoders], np.append(self.coef_, self.intercept_)
         offset = call.column("offset", self._offsets[0].variable if self._offsets else None)
         args = {"offset": offset, "complete": self.impute is None, "across_sites": self.across_sites_, **args}
@@ -389,6 +396,13 @@ class LinearModel(Estimator):
         except errors.PolicyDenied as denial:
             denial.hint = f"{denial.hint}{unusable}"
             raise
+
+    def _require_not_beside(self, dataset: str) -> None:
+        """Another dataset may take the place of the fit's, by its columns' names. One that stood beside it has other columns."""
+        main, read = self.provenance_["dataset"], getattr(self, "datasets_read_", ())
+        own = [column.name for column in self._inputs() if column.name.partition(".")[0] not in read]
+        if own and dataset != main and dataset in read:
+            raise ValueError(f"the model's '{own[0]}' is a column of '{main}', and not of '{dataset}'")
 
     def _require_classes(self, method: str) -> None:
         if not self._has_classes:

@@ -23,7 +23,7 @@ class Preparation:
     monotonic: bool = False
     # Gains exact standard errors where rare levels would have a part of the Hessian withheld: on the tutorial's data
     # 0.1 was enough, and 0.05 was not. Off because pooling levels changes the model. Raise it when `std_error` is
-    # approximate or NaN. See journal/0256.
+    # NaN. See journal/0256.
     min_frequency: float = 0.0
     impute: str | float | None = "auto"
     # Gains a coefficient for being missing. Off because it adds features that the caller did not name. Turn it on

@@ -29,6 +29,10 @@ def score(file: str, dataset: str, out: Path, pipe: BinaryIO) -> None:
         raise ValueError(f"{file} holds a {type(model).__name__}, which makes no prediction")
     if out.suffix.lower() == ".parquet":
         raise ValueError(f"the scores are written as CSV, so {out} is a wrong name for them")
+    if not hasattr(model, "datasets_read_") and getattr(model, "across_sites_", False):
+        # It was saved without them, and this site's dataset is one side of its join.
+        model.datasets_read_ = [dataset, str(model.provenance_["dataset"])]
+    model._require_not_beside(dataset)
     positions = _positions(list(model.feature_names_in_), dataset, [column["name"] for column in columns])
     with tempfile.NamedTemporaryFile("w", dir=out.parent, prefix=f".{out.name}.") as draft:
         _reply({"columns": list(positions.values())})

@@ -11,6 +11,7 @@ from larkspur import LogisticRegression, _ranking
 from sklearn.metrics import roc_auc_score
 
 from ...harness.cluster import running_cluster
+from ...harness.command import larkspur as command
 from .books import LIBRARY, write
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -23,16 +24,21 @@ BOTH = LOANS.join(BUREAU)
 
 
 @pytest.fixture(scope="module")
-def joined(tmp_path_factory):
+def cluster(tmp_path_factory):
     folder = tmp_path_factory.mktemp("estimates")
     write(folder / "data/north", LOANS)
     (folder / "data/partner").mkdir()
-    BUREAU.to_csv(folder / "data/partner/bureau.csv", index_label="key")
+    BUREAU.assign(rate=BUREAU.score).to_csv(folder / "data/partner/bureau.csv", index_label="key")
     policy = LIBRARY | {"masked_joins_with": ["*"], "dealers": ["*"], "segments": {"loans": {"month": [1]}}}
     (folder / "policy.json").write_text(json.dumps(policy))
     with running_cluster(folder / "run", folder / "data", rtt_ms=0, policy=folder / "policy.json", dealers=1) as cluster:
-        model = LogisticRegression(tolerance=1e-6, client=larkspur.connect(cluster.folder))
-        yield model.fit("loans", "bad", ["rate", "bureau.score", "bureau.arrears"])
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def joined(cluster):
+    model = LogisticRegression(tolerance=1e-6, client=larkspur.connect(cluster.folder))
+    return model.fit("loans", "bad", ["rate", "bureau.score", "bureau.arrears"])
 
 
 def test_a_joined_models_predicted_rate_says_how_far_it_may_be_off(joined):
@@ -48,6 +54,15 @@ def test_a_joined_models_cutoffs_have_errors(joined):
         approved = p <= line["cutoff"]
         exact = {"approval_rate": approved.mean(), "bad_rate": BOTH.bad[approved].mean(), "expected_loss": p[approved].sum()}
         assert all(abs(line[name] - value) <= line[f"{name}_error"] for name, value in exact.items()), line
+
+
+def test_a_lenders_column_is_not_taken_for_the_partners_of_the_same_name(cluster, tmp_path):
+    model = LogisticRegression(client=larkspur.connect(cluster.folder)).fit("bureau", "loans.bad", ["rate"])
+    with pytest.raises(ValueError, match="'rate' is a column of 'bureau', and not of 'loans'"):
+        model.validate("loans", "bad")
+    model.save(file := tmp_path / "model.json")
+    done = command("score", cluster.folder / "nodes/north/config.json", file, "loans", "--out", tmp_path / "scores.csv", check=False)
+    assert done.returncode and "is a column of 'bureau'" in done.stderr
 
 
 def test_bands_that_can_hold_only_one_score_give_the_exact_auc():

@@ -11,7 +11,6 @@ from scipy.special import expit, log_ndtr
 from scipy.stats import norm
 
 from ...harness.cluster import running_cluster
-from ..known.marks import known_issue
 from .ranking import assert_ranks
 
 ROWS = 8000
@@ -138,32 +137,20 @@ def test_an_optimum_of_zero_is_exact(client):
     assert not model.summary().coefficient.any()
 
 
-def _exact_errors(model):
-    return sm.Logit(LOANS.y, design_of(model)).fit(tol=1e-14, disp=False).bse.to_numpy()
-
-
-def test_errors_that_rest_on_an_estimated_block_are_marked(client, tmp_path):
+@pytest.mark.parametrize("columns", [TEXT, ["band", "tier"]], ids=["unrelated", "closely related"])
+def test_errors_that_would_rest_on_a_withheld_block_are_nan_with_a_reason(client, tmp_path, columns):
     exact = LogisticRegression(penalty=None, client=client).fit("loans", "y", ["x", "home"])
-    assert "approximate" not in exact.summary() and not exact.stderr_is_approximate_
-    model = LogisticRegression(penalty=None, client=client).fit("loans", "y", ["x", *TEXT])
+    assert exact.summary().notna().all(axis=None) and not exact.stderr_is_withheld_
+    model = LogisticRegression(penalty=None, client=client).fit("loans", "y", ["x", *columns])
     model.save(tmp_path / "model.json")
-    for summary in model.summary(), larkspur.load(tmp_path / "model.json").summary():
-        assert summary.approximate.all()
-        assert_allclose(summary.std_error, _exact_errors(model), rtol=0.02)
+    for own in model, larkspur.load(tmp_path / "model.json"):
+        with pytest.warns(UserWarning, match="the sites withhold part of the Hessian"):
+            assert own.summary()[["std_error", "z", "p_value"]].isna().all(axis=None)
 
 
-@known_issue("N8: a standard error that rests on an estimated block has no bound", "neither exact nor NaN")
-def test_a_standard_error_is_exact_or_nan(client):
-    model = LogisticRegression(penalty=None, client=client).fit("loans", "y", ["x", *TEXT])
-    assert not (abs(model.summary().std_error / _exact_errors(model) - 1) > 1e-9).any(), "neither exact nor NaN"
-
-
-def test_closely_related_columns_whose_block_is_withheld_get_no_errors(client):
-    """Taken as unrelated, theirs would be less than half of what they are."""
-    model = LogisticRegression(penalty=None, client=client).fit("loans", "y", ["x", "band", "tier"])
-    errors_of = model.summary().std_error.to_numpy()
-    assert np.isnan(errors_of[1:-1]).all()
-    assert errors_of[0] == pytest.approx(_exact_errors(model)[0], rel=0.02)
+def test_a_fit_without_the_hessian_has_exact_errors_if_no_block_is_withheld(client):
+    fit = LogisticRegression(penalty=None, client=client).fit("loans", "y", ["x", "home"]).result_
+    assert_allclose(client.run(fit.script, fit.args | {"hessian": False})["coefficients"], fit["coefficients"], rtol=1e-9)
 
 
 def _optimum(design, label, logistic, ridge, lasso=0):

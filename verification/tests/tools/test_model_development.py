@@ -150,14 +150,13 @@ def everyday_calls(client, scorecard):
     }
 
 
-def test_a_logit_with_rare_pairs_of_levels_takes_few_round_trips_and_has_marked_errors(client):
+def test_a_logit_with_rare_pairs_of_levels_takes_few_round_trips_and_has_no_errors(client):
     before = {job.id for job in client.jobs()}
     model = LogisticRegression(penalty=None, merge_levels=True, client=client).fit("loans", "bad", COLUMNS)
     assert sum(job.status().stats["round_trips"] for job in client.jobs() if job.id not in before) <= 20
     fit, summary = sm.Logit(LOANS.bad, model.preprocess(LOANS).assign(one=1)).fit(tol=1e-14, disp=False), model.summary()
     assert np.linalg.norm(summary.coefficient[:-1] - fit.params[:-1]) < 1e-9 * np.linalg.norm(fit.params[:-1])
-    assert summary.approximate.all()
-    assert_allclose(summary.std_error, fit.bse, rtol=0.02)
+    assert model.stderr_is_withheld_ and summary.std_error.isna().all()
 
 
 def test_no_linear_fit_gives_the_amounts_of_the_few_defaults_beyond_a_clamp(client):

@@ -71,8 +71,7 @@ def test_every_raw_column_is_fitted_scored_and_validated(lenders, pooled, datase
     assert model.classes_[1] == event and set(model.predict(rows)) == set(rows[label])
     assert_allclose(summary.coefficient, fit.params, rtol=1e-9, atol=1e-12)
     assert_allclose(model.predict_proba(rows)[:, 1], fit.fittedvalues, rtol=1e-9)
-    assert summary.approximate.all(), "some pair of levels is rare at the smallest lender"
-    assert_allclose(summary.std_error, fit.bse, rtol=0.03)
+    assert model.stderr_is_withheld_ and summary.std_error.isna().all(), "some pair of levels is rare at the smallest lender"
     assert_validates(model.validate(dataset, label), y, fit.fittedvalues)
 
 

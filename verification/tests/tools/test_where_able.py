@@ -195,3 +195,17 @@ def test_a_script_is_run_again_but_cannot_be_submitted(able):
     assert first.job_id == again.job_id and first.left_out == ["east", "west"]
     with pytest.raises(ValueError, match="needs run"):
         able.submit("library:count", args)
+
+
+@pytest.mark.filterwarnings("ignore:left out")
+def test_an_outage_names_the_request_id_that_finds_the_job_again(able, monkeypatch):
+    args, result = {"data": "loans", "columns": "x", "where": SPECIAL}, larkspur.Job.result
+
+    def lost(job, **options):
+        result(job, **options)
+        raise errors.Unavailable("no coordinator answers")
+
+    with monkeypatch.context() as patch, pytest.raises(errors.Unavailable) as outage:
+        patch.setattr(larkspur.Job, "result", lost)
+        able.run("library:count", args)
+    assert able.run("library:count", args, request_id=outage.value.request_id).job_id == outage.value.job_id
