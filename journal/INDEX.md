@@ -626,11 +626,24 @@
 - [8805](8805-noise-on-a-hessians-diagonal.md) The noise on a joined Hessian's diagonal
 - [8940](8940-a-joined-fit-errs-along-its-weak-axes.md) A joined fit errs along its weak axes
 - [8970](8970-a-joined-fit-can-be-returned-wrong.md) A joined fit can be returned wrong in its ninth digit *(record)*
+- [9112](9112-LK10-a-lenders-terms-stopped-at-the-partner.md) LK10: a lender's threshold and scripts did not bind its rows at the partner
+- [9114](9114-ER2-a-partner-answered-with-an-erased-borrower.md) ER2: a partner that restarted answered with an erased borrower
+- [9116](9116-ER4-a-disk-hid-an-erasure-from-the-partner.md) ER4: a slow, lost or old disk hid an erasure from the partner
+- [9117](9117-ER5-a-partners-erasure-left-a-range-alone.md) ER5: a partner's erasure left the person in a range
+- [9118](9118-ER6-an-erased-hash-stayed-in-the-tags.md) ER6: an erased person's hash stayed in the tags
+- [9121](9121-ER11-a-range-of-fifty-refused-an-erasure.md) ER11: a range of exactly 50 people refused an erasure
+- [9122](9122-RO1-a-job-lacked-a-lenders-range.md) RO1: a job completed without a lender's rows
+- [9123](9123-RO2-a-join-pinned-an-older-version.md) RO2: a join pinned an older version than a plain job
+- [9126](9126-RO9-a-restored-ledger-left-a-range-out.md) RO9: after a restore, a job lacked a forgotten lender's range
+- [9128](9128-LK14-old-terms-readmitted-an-analyst.md) LK14: a partner's old `mark_dir` readmitted an analyst
+- [9129](9129-LK15-a-removed-lenders-range-was-read-again.md) LK15: a removed lender's range was read again
 - [9504](9504-WA4-folds-that-a-name-did-not-tell.md) WA4: a kept product had other folds than its name said
 - [9505](9505-WA10-a-linked-rows-fold-follows-its-borrower.md) WA10: loans changed folds when others left
 - [9506](9506-LK11-a-withdrawn-lender-stops-exchanging.md) LK11: withdrawing an opt-in did not end a running job
 - [9508](9508-J11-a-hessians-noise-is-stated.md) J11: a joined fit's standard errors were returned wrong
 - [9509](9509-J12-two-descents-agree-by-chance.md) J12: two descents agreed by chance
+- [9510](9510-a-joined-fit-knows-its-noise.md) A joined fit knows its noise
+- [9516](9516-HA21-a-joined-job-starts-again.md) HA21: a joined job failed on a lost version, where others start again
 
 ## Reading an owner's files (`import`)
 
@@ -748,6 +761,17 @@
 - [3906](3906-T38-a-flipped-digit-in-the-served-ranges.md) T38: A flipped digit in the served ranges refused every masked product
 - [7000](7000-rolling-books.md) A version serves once it has cover, and each view has its own
 - [8100](8100-a-version-serves-some-cuts.md) A version serves some of a view's cuts
+- [9100](9100-an-erasure-is-a-count-in-the-name.md) An erasure is a count in the version's name
+- [9102](9102-a-table-records-what-answers-beside-it.md) A table records what may answer beside it
+- [9103](9103-the-rows-decide-how-a-flag-is-spelt.md) The rows decide how a flag is spelt
+- [9110](9110-LK8-a-respelt-flag-counted-as-changed-rows.md) LK8: a respelt flag counted as changed rows
+- [9111](9111-LK9-an-erasure-forgot-other-datasets.md) LK9: an erasure made the site forget every other dataset's history
+- [9115](9115-ER3-an-old-mark-disk-undid-an-erasure.md) ER3: an old `mark_dir` undid an erasure
+- [9119](9119-ER7-an-erasure-succeeded-though-a-deletion-failed.md) ER7: `--erase` succeeded though a deletion failed
+- [9120](9120-ER10-a-partners-old-state-disk-kept-a-person.md) ER10: a partner's old `state_dir` kept an erased person
+- [9124](9124-RO4-a-view-answered-from-a-withdrawn-export.md) RO4: a view went on answering from a withdrawn export
+- [9125](9125-RO7-two-dates-were-later-than-their-rows.md) RO7: two kinds of date were later than their rows
+- [9127](9127-ST8-a-waiting-views-job-could-not-be-repeated.md) ST8: a job on a waiting view could not be repeated after one publication
 - [9200](9200-a-site-says-that-it-has-newer-rows.md) A site says that it has newer rows
 - [9404](9404-RO10-old-disks-undo-a-fill.md) RO10: Old disks undid a published fill in silence
 - [9511](9511-ER9-two-datasets-of-a-book-share-a-column.md) ER9: a column that two datasets share blocked an erasure
@@ -867,7 +891,10 @@
 - [8501](8501-a-busy-leader-of-100-sites.md) A busy leader of 100 sites
 - [8950](8950-a-step-whose-lease-the-site-ends.md) A step whose lease the site ends
 - [8951](8951-the-residuals-39-round-trips.md) The residual's 39 round trips
+- [9101](9101-one-check-of-what-an-answer-rests-on.md) One check of what an answer rests on
+- [9113](9113-ER1-a-job-completed-on-erased-rows.md) ER1: a job completed with erased rows
 - [9501](9501-WA13-a-shared-sum-is-never-reset.md) WA13: a failed merge emptied a sum that other jobs shared
+- [9517](9517-HA22-a-long-wait-and-the-wall-clock.md) HA22: a long wait did not end after the leader's clock was set back
 
 ## The ledger and its replicas (`ledger`)
 
@@ -971,6 +998,7 @@
 - [6200](6200-a-job-says-whom-it-leaves-out.md) A job says whom it leaves out
 - [6800](6800-a-forgotten-holder-outlasts-its-last-witness.md) A forgotten holder outlasts the one site that remembers it
 - [8502](8502-a-snapshot-with-memory.md) A leader that is put back with its memory
+- [9515](9515-HA20-a-tight-disk-sent-no-snapshot.md) HA20: with 200 MiB free, a restarted coordinator never caught up
 
 ## Access, logs and operation (`operations`)
 

@@ -227,6 +227,21 @@ class MaskedTriesTest {
         assertThat(world.connections).isEqualTo(links);
     }
 
+    @Test
+    void aProductThatMeetsALostVersionLetsItsJobStartAgain() throws Exception {
+        linkIsDown = true;
+        failsSlowly = true;
+        Future<List<Answer>> product = askForTheProduct(world.hub());
+        while (slowFailures.size() < 2) {
+            tick();
+        }
+
+        slowFailures.forEach(share -> share.completeExceptionally(Declined.because(Refusal.VERSION_GONE)));
+        pass(5);
+
+        assertThatThrownBy(() -> world.finish(product)).isInstanceOf(PinnedVersionLost.class);
+    }
+
     private Future<List<Answer>> askForTheProduct(Hub hub) throws Exception {
         return askForTheProduct(hub, "job", RowExpr.source(CARDS, TestSite.COLS));
     }

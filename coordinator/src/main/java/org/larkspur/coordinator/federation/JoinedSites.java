@@ -15,6 +15,7 @@ import org.larkspur.algebra.catalog.Catalog;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.SiteId;
@@ -97,10 +98,19 @@ final class JoinedSites implements Federation {
             answers.put(
                     site,
                     all.fragments().stream()
-                            .map(fragment -> takenOut.test(fragment) ? apart.apply(site, fragment) : next.next())
+                            .map(fragment -> takenOut.test(fragment)
+                                    ? ofPinnedVersion(site, apart.apply(site, fragment))
+                                    : next.next())
                             .toList());
         });
         return answers;
+    }
+
+    private static Answer ofPinnedVersion(SiteId site, Answer answer) {
+        if (answer == Refusal.VERSION_GONE) {
+            throw new PinnedVersionLost(site);
+        }
+        return answer;
     }
 
     @Override

@@ -27,6 +27,7 @@ final class SiteWait {
     private final Duration patience;
     private final long storedBytes;
     private final long beganAt;
+    private long firstBeganAt;
     private long stuckSince;
     private volatile Optional<Absence> absence = Optional.empty();
 
@@ -37,17 +38,19 @@ final class SiteWait {
         this.patience = patience;
         this.storedBytes = storedBytes;
         this.beganAt = nanos;
+        this.firstBeganAt = nanos;
         this.stuckSince = nanos - Absence.USUAL_PATIENCE.toNanos();
     }
 
     /** A try that has brought nothing does not begin the wait anew. */
     SiteWait after(Optional<SiteWait> last) {
+        last.ifPresent(earlier -> firstBeganAt = earlier.firstBeganAt);
         last.filter(earlier -> earlier.storedBytes == storedBytes)
                 .ifPresent(earlier -> stuckSince = earlier.stuckSince);
         return this;
     }
 
-    /** @param age of the job, which has its whole wait even if the site was gone before it came */
+    /** @param age of the job, which has its whole wait even if the site was gone before it came. It is by the wall clock, which may have been set back */
     Next next(List<Absence> absences, Duration age, long nanos) {
         boolean wasAbsent = absence.isPresent();
         absence = absences.stream()
@@ -59,7 +62,7 @@ final class SiteWait {
         Duration limit = patience.plus(Absence.ALLOWANCE);
         boolean isOver = nanos - stuckSince > limit.toNanos()
                 || absence.filter(known -> known.silence().compareTo(limit) > 0).isPresent();
-        if (isOver && age.compareTo(patience) > 0) {
+        if (isOver && Math.max(age.toNanos(), nanos - firstBeganAt) > patience.toNanos()) {
             return Next.GIVE_UP;
         }
         return absence.isEmpty() && nanos - beganAt >= BETWEEN_TRIES.toNanos() ? Next.TRY_AGAIN : Next.WAIT;

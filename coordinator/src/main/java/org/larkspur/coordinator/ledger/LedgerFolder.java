@@ -22,6 +22,9 @@ public record LedgerFolder(Path root) {
     private static final Logger LOG = LoggerFactory.getLogger(LedgerFolder.class);
     static final UUID GROUP = UUID.nameUUIDFromBytes("larkspur".getBytes(StandardCharsets.UTF_8));
 
+    /** With less free on its disk, a coordinator does not start. */
+    static final long LEAST_ROOM_BYTES = 64 << 20;
+
     public static LedgerFolder in(Path stateDir) {
         return new LedgerFolder(stateDir.toAbsolutePath().resolve("ledger"));
     }

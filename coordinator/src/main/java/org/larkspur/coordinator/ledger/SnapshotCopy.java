@@ -18,6 +18,9 @@ import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 final class SnapshotCopy implements Closeable {
     static final String PREFIX = "copy-";
 
+    /** A log is cut short on a tight disk, so a follower then needs a snapshot: it must ask for no more room than running does. */
+    static final long SLACK_BYTES = LedgerFolder.LEAST_ROOM_BYTES;
+
     private final Path file;
     private final Set<Piece> files = new LinkedHashSet<>();
     private final TermIndex lastEntry;
@@ -26,7 +29,7 @@ final class SnapshotCopy implements Closeable {
     SnapshotCopy(LedgerFolder folder, Scrubber scrubber, BooleanSupplier wanted)
             throws IOException, InterruptedException {
         file = folder.snapshot().resolve(PREFIX + UUID.randomUUID());
-        folder.requireRoomForACopy(LogCutter.LEAST_ROOM_BYTES);
+        folder.requireRoomForACopy(SLACK_BYTES);
         try {
             LedgerDatabase.copy(folder.database(), file, wanted);
             try (JobTable copy = new JobTable(file)) {

@@ -26,7 +26,6 @@ final class StartupCheck {
     private static final Logger LOG = LoggerFactory.getLogger(StartupCheck.class);
     private static final String ASIDE = "damaged-";
     private static final String SALVAGED = "salvaged";
-    private static final long LEAST_ROOM_BYTES = 64 << 20;
 
     /** Far more than a lost ledger can be ahead of its mark, which is one term for each start that crashed at once. */
     static final long TERMS_SKIPPED_AFTER_A_LOSS = 1_000_000;
@@ -43,7 +42,7 @@ final class StartupCheck {
 
     /** A quota, or a lack of inodes, shows only when something is written. */
     static void requireRoom(Path stateDir) throws IOException {
-        if (Files.getFileStore(Durable.createFolder(stateDir)).getUsableSpace() < LEAST_ROOM_BYTES) {
+        if (Files.getFileStore(Durable.createFolder(stateDir)).getUsableSpace() < LedgerFolder.LEAST_ROOM_BYTES) {
             throw new IOException("the disk of " + stateDir + " is full");
         }
         Path probe = stateDir.resolve("probe");
