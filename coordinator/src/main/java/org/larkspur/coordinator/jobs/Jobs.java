@@ -17,6 +17,7 @@ import org.larkspur.algebra.Repeat;
 import org.larkspur.algebra.SiteChoice;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.catalog.Catalog;
+import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DataVersion;
@@ -32,6 +33,7 @@ import org.larkspur.coordinator.ledger.Ledger;
 import org.larkspur.coordinator.ledger.NotLeading;
 import org.larkspur.coordinator.ledger.ReplicaStatus;
 import org.larkspur.planner.Explanation;
+import org.larkspur.planner.cost.Estimate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -152,7 +154,19 @@ public final class Jobs implements Leadership, AutoCloseable {
         if (first.isPresent()) {
             return new Planned(first.get(), false);
         }
-        Explanation plan = explain(request);
+        Explanation plan;
+        try {
+            plan = explain(request);
+        } catch (LarkspurException refusal) {
+            if (!Refusal.LINK_PENDING.isCauseOf(refusal)) {
+                throw refusal;
+            }
+            String note = "The job was accepted while a link was being made, and is planned once it has been.";
+            return new Planned(
+                    JobDocuments.encodePlan(
+                            new Explanation(Estimate.ZERO, List.of(), List.of(), List.of(), note, false)),
+                    false);
+        }
         return new Planned(
                 JobDocuments.encodePlan(plan),
                 plan.estimate().roundTrips() <= TRIPS_OF_A_SHORT_JOB

@@ -17,7 +17,7 @@ record FillRule(VersionArchive archive, TableDirectory directory, Publication ne
      * @param old the latest record of a table that is published again
      */
     void check(Part old) throws IOException {
-        BookTable book = new BookTable(List.of(old.dataset()), List.of(directory.table(old.table())));
+        BookTable book = new BookTable(List.of(old.dataset()), List.of(directory.table(old.table())), Map.of());
         int field = changedSince(List.of(old), book).nextSetBit(0);
         if (field >= 0) {
             throw new ImportException(

@@ -12,8 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -30,10 +32,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.Checksum;
 import org.larkspur.algebra.catalog.RowAlignment;
 import org.larkspur.algebra.catalog.Schema;
+import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.ingest.RowSource;
+import org.larkspur.protocol.LinkWire;
 
 class LinkingTest {
     private static final int[] NORTH = new Random(1).ints(2500, 0, 6000).toArray();
@@ -102,7 +108,8 @@ class LinkingTest {
             Published erasure = store.publishAndReport(export("fewer", kept), DroppedRows.ALLOW);
             assertThat(cellsOf(store.current())).containsExactly(leftJoin(kept, NORTH, SOUTH, WEST));
             assertThat(erasure.summary()).contains("1,600 dropped").doesNotContain("@");
-            assertThat(new Disks(root).files(store.folder().resolve("links"))).hasSize(1);
+            assertThat(new Disks(root).files(store.derivedFrom(store.current().version())))
+                    .hasSize(1);
         }
     }
 
@@ -278,8 +285,7 @@ class LinkingTest {
                 .map(DataVersion::new)
                 .toList();
         try (SiteStore store = linked()) {
-            assertThat(store.linking()
-                            .lacking(BUREAU, new SiteId("south"), Disks.LOANS, new LenderVersions(served, "")))
+            assertThat(store.linking().lacking(BUREAU, new SiteId("south"), Disks.LOANS, new LenderVersions(served)))
                     .isEqualTo(served.subList(2, 4));
         }
     }
@@ -289,13 +295,97 @@ class LinkingTest {
         try (SiteStore store = linked()) {
             store.keepOldVersions(2);
             store.linking()
-                    .follow(new SiteId("south"), new LenderVersions(List.of(new DataVersion("later")), "erasure"));
+                    .follow(new SiteId("south"), LenderVersions.only(new DataVersion("0".repeat(24)).afterErasures(1)));
 
             assertThat(store.versions()).hasSize(1);
             assertThat(cellsOf(store.current())).containsExactly(leftJoin(KNOWN, NORTH, WEST));
             assertThat(store.current().links().lacksRangeFor(Set.of(new SiteId("south")), Set.of(BUREAU)))
                     .isTrue();
         }
+    }
+
+    @Test
+    void anErasureThatLeavesARangeTooFewPeopleGoesThroughAndKeepsThatRangeFromJobs() throws IOException {
+        SiteId east = new SiteId("east");
+        int[] fifty = IntStream.range(6100, 7000).filter(KNOWN).limit(50).toArray();
+        IntPredicate kept = KNOWN.and(person -> person != fifty[0]);
+        try (SiteStore store = linked()) {
+            link(store, "east", IntStream.of(fifty));
+            store.publish(PublishRequest.of(export("fewer", kept), PublishRequest.Mode.ERASE));
+
+            assertThat(cellsOf(store.current())).containsExactly(leftJoin(kept, NORTH, SOUTH, WEST));
+            assertThat(store.current().links().lacksRangeFor(Set.of(east), Set.of(BUREAU)))
+                    .isTrue();
+            assertThatThrownBy(() -> link(store, "east", IntStream.of(fifty))).hasMessageContaining("only 49 people");
+        }
+    }
+
+    /** The person has left the partner's rows before, and the range waits for a private match with its earlier rows. */
+    @Test
+    void aPartnersErasureLeavesAPrivateRangeNeitherThePersonsCellsNorItsHash() throws IOException {
+        Disks disks = new Disks(root);
+        List<Path> both = List.of(disks.state(), disks.marks());
+        Set<Long> traces = new HashSet<>(Traces.hashOf(7));
+        traces.add(Double.doubleToLongBits(7.123));
+        try (SiteStore store = SiteStore.open(
+                settings(), Map.of(BUREAU, Borrowers.rows(IntStream.range(0, 900), person -> person + 0.123)))) {
+            try (Pin pin = store.pinCurrent()) {
+                link(store, "north", IntStream.range(0, 500), store.linking().peopleOf(pin, BUREAU));
+            }
+            Map<DatasetName, RowSource> fewer =
+                    Map.of(BUREAU, Borrowers.rows(IntStream.range(100, 900), person -> person + 0.123));
+            store.publish(fewer);
+            store.upkeep(0);
+            assertThat(Traces.in(both, traces, _ -> true)).isNotEmpty();
+
+            store.erase(fewer);
+            assertThat(Traces.in(both, traces, _ -> true)).isEmpty();
+        }
+    }
+
+    @Test
+    void aLendersErasureLeavesThePartnerTheHistoryOfEveryOtherRange() throws IOException {
+        try (SiteStore store = linked()) {
+            link(store, "north", IntStream.concat(IntStream.of(NORTH), IntStream.range(6000, 6100)));
+            store.linking()
+                    .follow(new SiteId("south"), LenderVersions.only(new DataVersion("0".repeat(24)).afterErasures(1)));
+
+            assertThatThrownBy(() -> link(store, "north", IntStream.concat(IntStream.of(NORTH), IntStream.of(7001))))
+                    .hasMessageContaining("differs from an earlier version in 1 rows");
+        }
+    }
+
+    @Test
+    void aLendersThresholdBindsItsRangeAndItsTermsCountOnlyWhileBothDisksAgree() throws IOException {
+        SiteId east = new SiteId("east");
+        Disks disks = new Disks(root);
+        try (SiteStore store = open()) {
+            store.linking()
+                    .adopt(east, LinkWire.Terms.newBuilder().setThreshold(60).build());
+            disks.copy(disks.marks(), root.resolve("old"));
+            store.linking()
+                    .adopt(
+                            east,
+                            LinkWire.Terms.newBuilder()
+                                    .setThreshold(500)
+                                    .addAnalysts("*")
+                                    .addDatasets("*")
+                                    .build());
+            assertThatThrownBy(() -> link(store, "east", IntStream.range(0, 400)))
+                    .hasMessageContaining("at least 500");
+            link(store, "east", IntStream.range(0, 700));
+        }
+        try (SiteStore store = open()) {
+            assertThat(objectionIn(store)).isEmpty();
+        }
+        disks.copy(root.resolve("old"), disks.marks());
+        try (SiteStore store = open()) {
+            assertThat(objectionIn(store)).contains(Refusal.LINK_PENDING);
+        }
+    }
+
+    private static Optional<Refusal> objectionIn(SiteStore store) {
+        return store.linking().terms().objectionTo(new AnalystId("ada"), Set.of(), store.current(), Set.of(BUREAU));
     }
 
     private static RowHistory historyIn(SiteStore store) {
