@@ -23,6 +23,7 @@ from ._lenders import Choice
 from ._library import Call
 from ._migration import FORMAT, migrated
 from ._preparation import Preparation
+from ._repairs import Repairs, repairs_among, report
 from ._selection import Selection, Variable
 from ._snapshot import Snapshot
 from ._stored import encoders_in
@@ -38,6 +39,7 @@ class Prepared(NamedTuple):
     encoders: list[list[Encoder]]
     rows: list[int]
     pairs_are_common: bool
+    repairs: Repairs
 
 
 @dataclass(kw_only=True, eq=False, repr=False)
@@ -111,6 +113,8 @@ class Estimator(Preparation):
     def _prepared(self, call: Call, variables: list[Variable], chosen: bool, result: Result) -> Prepared:
         """A column that some site would refuse is an error if it was chosen. Otherwise it is left out, with a warning."""
         is_empty = "model_encoding" not in result
+        repairs = repairs_among(call.findings(result))
+        report(repairs, is_empty)
         blank, refused = (
             ", ".join(f"'{variable.name}'" for variable, found, _ in call.findings(result) if found == problem)
             for problem in ("has no feature", "varies in a few rows")
@@ -137,10 +141,11 @@ class Estimator(Preparation):
                     "rows at some lender. Leave that lender out to keep them apart."
                 )
         handed = {"columns": call.columns(variables), "model": f"job:{result.job_id}"}
-        return Prepared(handed, encoders, list(map(round, result["rows"].flat)), bool(result["model_pairs"].all()))
+        return Prepared(handed, encoders, list(map(round, result["rows"].flat)), bool(result["model_pairs"].all()), repairs)
 
-    def _keep_fit(self, selection: Selection, result: Result, encoders: list[Encoder], rows: int) -> None:
+    def _keep_fit(self, selection: Selection, result: Result, encoders: list[Encoder], rows: int, repairs: Repairs) -> None:
         self.result_ = result
+        self.repairs_ = repairs
         self._encoders = encoders
         self.left_out_ = _able.left_out()
         self.as_of_ = dict(result.as_of)
@@ -195,6 +200,7 @@ def load(file: str | os.PathLike[str], client: Client | None = None) -> Any:
         model._encoders = [_encoders.from_plain(plain) for plain in saved["encoders"]]
         model._offsets = [_encoders.from_plain(plain) for plain in saved["offsets"]]
         model.left_out_ = []
+        model.repairs_ = {}
         model.as_of_ = dict.fromkeys(saved["fitted"]["provenance_"]["versions"])
         vars(model).update({name: value for name, value in saved["fitted"].items() if name.endswith("_")})
     except (AttributeError, KeyError, TypeError, ValueError) as error:

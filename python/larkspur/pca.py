@@ -41,7 +41,7 @@ class PCA(Estimator):
         self._check_preparation(variables, has_classes=False)
         prepared = self._prepare(call, variables, columns is not None, {})
         result, [encoders] = call.run("pca", prepared.args | args, self.tolerance), prepared.encoders
-        self._keep_fit(call.selection, result, encoders, *prepared.rows)
+        self._keep_fit(call.selection, result, encoders, prepared.rows[0], prepared.repairs)
         self.components_ = result["components"]
         self.n_components_ = len(self.components_)
         self.explained_variance_ = result["variances"][:, 0]

@@ -38,7 +38,12 @@ final class CommonGroups {
     static ColumnGroups of(List<ColumnGroups> sites, boolean areLevels) {
         CommonGroups common = new CommonGroups(sites);
         List<GroupPiece> apart = common.withOverlapsJoined();
+        ColumnGroups.Gaps gaps = sites.stream()
+                .map(ColumnGroups::gaps)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
         double[] fills = sites.stream()
+                .filter(site -> site.gaps() == gaps)
                 .mapToDouble(ColumnGroups::fill)
                 .filter(fill -> !Double.isNaN(fill))
                 .distinct()
@@ -50,10 +55,7 @@ final class CommonGroups {
                                 : common.asIntervals(apart).stream()
                                         .map(piece -> withMode(piece, sites))
                                         .toList()),
-                sites.stream()
-                        .map(ColumnGroups::gaps)
-                        .max(Comparator.naturalOrder())
-                        .orElseThrow(),
+                gaps,
                 fills.length == 1 ? fills[0] : Double.NaN,
                 sites.stream().allMatch(ColumnGroups::summable));
     }
