@@ -102,7 +102,7 @@ class LinearModel(Estimator):
         last = 0
         for member, (model, encoders, count) in enumerate(zip(models, prepared.encoders, prepared.rows, strict=True)):
             model._offsets = [] if fit.offset is None else [Numeric(fit.offset, math.nan)]
-            model._keep_fit(selection, result, encoders, count)
+            model._keep_fit(selection, result, encoders, count, prepared.repairs)
             first, last = last, last + len(model.feature_names_) + 1
             model._keep_coefficients(result["coefficients"][first:last], f" without fold {member + 1}" if folds else "")
             has_hessian = result.args.get("hessian", True) and ("model_pairs" not in result or result["model_pairs"][member].item())
@@ -304,7 +304,10 @@ class LinearModel(Estimator):
         if pairs_are_common:
             try:
                 return self._solve_with_hessian(call, procedure, rows, args)
-            except errors.TooFewRows:
+            except errors.TooFewRows as error:
+                # The gradients of least squares give all of X'X, and those of any fit give a thin pair's cell.
+                if error.refusal and (self._link == "identity" or error.refusal.get("rule") == "FEW_ROWS_IN_PAIR"):
+                    raise
                 # A ridge on two sides' columns has no other way, so the site's refusal stands.
                 with suppress(errors.CrossSiteRows):
                     return self._run_glm(call, procedure, rows, {**args, "hessian": False})
