@@ -45,6 +45,7 @@ import org.larkspur.site.store.Table;
 import org.larkspur.site.survey.Grid;
 import org.larkspur.site.survey.GroupSurvey;
 import org.larkspur.site.survey.PairSurvey;
+import org.larkspur.site.survey.RowTest;
 import org.larkspur.site.survey.ValueSample;
 
 /** The gate judges the site's total: whatever the shards, it says what it says without workers. Eight leave two empty. */
@@ -95,9 +96,11 @@ class SiteTotalTest {
                 new GroupSurvey.Strata(column(Loans.EVEN), 2, new long[] {0, 4000}, List.of(rewrite), end);
         GroupSurvey groups =
                 new GroupSurvey.Plan(ALL, columns, grids, List.of(column(Loans.MOSTLY_ODD)), strata).consumer(request);
-        PairSurvey pairs = new PairSurvey.Plan(
-                        ALL, columns, new int[] {1, 2}, new boolean[] {true, false}, column(Loans.EVEN), 2, end)
-                .consumer(request);
+        List<List<RowTest>> sets = List.of(
+                List.of(),
+                List.of(RowTest.known(columns.select(1)).opposite()),
+                List.of(RowTest.nonZero(columns.select(2)), RowTest.halving(columns.select(0), 0, 1)));
+        PairSurvey pairs = new PairSurvey.Plan(ALL, sets, 2, strata, -1).consumer(request);
         evaluator.passes().submit(request, ALL, groups).join();
         evaluator.passes().submit(request, ALL, pairs).join();
         assertThat(pairs.findings().values().stream().mapToLong(part -> part[0]).sum())

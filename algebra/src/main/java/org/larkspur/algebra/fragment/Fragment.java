@@ -250,7 +250,12 @@ public sealed interface Fragment {
             /** The finest groups whose rows may be counted. */
             COUNTS,
             /** The finest by which other columns may be summed or fitted. */
-            SUMS
+            SUMS,
+            /**
+             * No groups, but only whether each column may be fitted beside {@code counted}, which is then the label, and beside the earlier
+             * columns that may.
+             */
+            FITS
         }
 
         public Groups {
@@ -261,7 +266,7 @@ public sealed interface Fragment {
 
         /** Of one column, with that of its missing cells. */
         public static int mostPieces(Use use, int levels) {
-            return use == Use.FACTS ? 0 : 1 + (levels > 0 ? levels : MOST_INTERVALS);
+            return use == Use.FACTS || use == Use.FITS ? 0 : 1 + (levels > 0 ? levels : MOST_INTERVALS);
         }
 
         public int mostPieces() {

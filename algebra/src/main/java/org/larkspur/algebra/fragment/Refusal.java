@@ -44,8 +44,8 @@ public enum Refusal implements Answer {
             "Prepare or fit the model again, so that it gets bins that this site allows."),
     FEW_ROWS_IN_PAIR(
             ErrorCode.TOO_FEW_ROWS,
-            "a cell of this aggregate mixes an amount that is often 0 with a column that shares only a few rows with it",
-            "Leave out the sparsest amounts."),
+            "two columns of this aggregate, or a column and the label, together single out a few rows, such as those that have both a flag and an amount, or the defaults in a bin or beyond a clip",
+            "Leave out the rarest flags and the sparsest amounts, or use wider bins and no clips. If the label is a rare flag, ask the site's owner to declare it under 'outcomes'."),
     FINE_FOLDS(
             ErrorCode.TOO_FEW_ROWS,
             "the random folds of this aggregate, taken together, would cut the site's rows into parts of too few",
@@ -178,10 +178,6 @@ public enum Refusal implements Answer {
             ErrorCode.POLICY_DENIED,
             "a product or a ratio has a flag, or a column that is mostly 0, and the site's policy does not list it",
             "Use the stored columns, or ask the site's owner to list your formula under 'derived' in the policy."),
-    RARE_PAIR(
-            ErrorCode.POLICY_DENIED,
-            "a column that is mostly 0 shares only one or two rows with another column, or with the label",
-            "Leave out the sparsest columns or their ratios. Or ask the site's owner to list your formula under 'derived' in the policy."),
     UNDECLARED_GROUPING(
             ErrorCode.POLICY_DENIED,
             "the rows are grouped by a derived number that the site's policy does not list",

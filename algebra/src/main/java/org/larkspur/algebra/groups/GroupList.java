@@ -2,6 +2,7 @@ package org.larkspur.algebra.groups;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Cells;
@@ -38,6 +39,14 @@ public record GroupList(List<ColumnGroups> byColumn) {
         ColumnGroups.Gaps[] kinds = ColumnGroups.Gaps.values();
         ColumnGroups.Gaps gaps = kinds[Math.clamp((long) cells.get(first, 1), 0, kinds.length - 1)];
         return new ColumnGroups(pieces, gaps, cells.get(first, 2), cells.get(first, 0) == 1);
+    }
+
+    /** It tells only which columns pass. */
+    public static GroupList ofVerdicts(int columns, IntPredicate passes) {
+        return new GroupList(IntStream.range(0, columns)
+                .mapToObj(
+                        column -> new ColumnGroups(List.of(), ColumnGroups.Gaps.NONE, Double.NaN, passes.test(column)))
+                .toList());
     }
 
     /** The finest groups that are unions of each site's own. */

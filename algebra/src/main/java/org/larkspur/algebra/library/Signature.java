@@ -16,17 +16,17 @@ import org.larkspur.algebra.LarkspurException;
  *
  * @param curves whether it puts rows through functions such as exp, besides adding and multiplying them
  * @param comparisons whether it tests rows, and selects them further than its arguments do
- * @param guardsPairs whether it sees to it that no output gives the product of two columns that share only a few rows
  * @param blursBands whether it blurs every count by the bands of a score. A site believes that only of its own library
  */
-public record Signature(
-        List<Parameter> parameters, boolean curves, boolean comparisons, boolean guardsPairs, boolean blursBands) {
+public record Signature(List<Parameter> parameters, boolean curves, boolean comparisons, boolean blursBands) {
     /** The argument that names the main dataset. */
     public static final String DATA = "data";
 
     static final String MARK = "#@ ";
 
+    /** An approved procedure may have this line. It changes nothing, since the sites judge every pair. */
     private static final String GUARDS_PAIRS = "guards pairs";
+
     private static final String BLURS_BANDS = "blurs bands";
 
     /** Ends the name of an argument that follows from another, as {@code label_gaps} does from {@code label}. */
@@ -59,7 +59,6 @@ public record Signature(
                 List.copyOf(parameters),
                 uses.contains("curves"),
                 uses.contains("comparisons"),
-                lines.contains(GUARDS_PAIRS),
                 lines.contains(BLURS_BANDS)));
     }
 

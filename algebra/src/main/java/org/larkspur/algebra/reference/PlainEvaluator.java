@@ -68,6 +68,9 @@ public final class PlainEvaluator {
 
     /** The groups that have at least so many rows. */
     public static Cells groups(Fragment.Groups asked, Map<DatasetName, Matrix> data, int threshold) {
+        if (asked.use() == Fragment.Groups.Use.FITS) {
+            return GroupList.ofVerdicts(asked.columns().cols(), _ -> true).toCells(asked);
+        }
         List<Matrix> operands = operandsInCohort(asked, data);
         Matrix columns = operands.getFirst();
         return new GroupList(IntStream.range(0, columns.cols())

@@ -24,7 +24,9 @@ final class CertifiedBins {
             case "facts" -> Fragment.Groups.Use.FACTS;
             case "counts" -> Fragment.Groups.Use.COUNTS;
             case "sums" -> Fragment.Groups.Use.SUMS;
-            default -> throw Errors.script("groups has no such use", "Give \"facts\", \"counts\" or \"sums\".");
+            case "fits" -> Fragment.Groups.Use.FITS;
+            default ->
+                throw Errors.script("groups has no such use", "Give \"facts\", \"counts\", \"sums\" or \"fits\".");
         };
         long levels = call.has("levels") ? call.size("levels") : 0;
         if (levels > Fragment.Groups.MOST_LEVELS

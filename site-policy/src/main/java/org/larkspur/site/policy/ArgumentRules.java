@@ -47,7 +47,9 @@ final class ArgumentRules {
     private final List<List<RowExpr>> conjunctions = new ArrayList<>();
     private final Set<RowExpr> cohort = new HashSet<>();
     private final Set<Probe> probes = new LinkedHashSet<>();
-    private final ColumnUses uses = new ColumnUses();
+    private final Set<Rarity> rarities = new LinkedHashSet<>();
+    private final Set<StoredColumn> label = new HashSet<>();
+    private final Set<RowExpr> weights = new HashSet<>();
     private final Splits splits = new Splits();
 
     private ArgumentRules(SitePolicy policy, List<Holding> holdings, String data) {
@@ -75,13 +77,17 @@ final class ArgumentRules {
         } catch (LarkspurException _) {
             return new Screen.Shut(Refusal.UNFIT_ARGUMENT);
         }
+        boolean scoresAModel = signature.parameters().stream()
+                .anyMatch(own ->
+                        own.type() == Parameter.Type.MODEL_OF && !own.terms().contains("prepare"));
         return new ProcedureShapes(
                 signature,
                 rules.columns,
                 rules.conjunctions,
                 rules.cohort,
                 List.copyOf(rules.probes),
-                rules.uses.rarities(!signature.guardsPairs()),
+                List.copyOf(rules.rarities),
+                new Screen.Roles(scoresAModel ? Set.of() : rules.label, rules.weights, scoresAModel),
                 Optional.of(rules.splits).filter(_ -> ofTheLibrary),
                 ofTheLibrary
                         && Boolean.TRUE.equals(args.get("newest"))
@@ -90,6 +96,7 @@ final class ArgumentRules {
     }
 
     private void judge(Parameter parameter, Object value) {
+        int before = columns.size();
         switch (parameter.type()) {
             case COHORT -> cohort.addAll(conditionsIn(parameter, value));
             case CONDITION, FOLDS -> conditionsIn(parameter, value);
@@ -105,6 +112,11 @@ final class ArgumentRules {
             case CLASS_WEIGHT_OF -> Denial.unless(number(value) > 0, Refusal.CLASS_WEIGHTS);
             case FREE_NUMBERS -> throw new Denial(Refusal.TYPED_IN);
             case DATASET, PENALTY, CLASS_FLAG_OF, NUMBERS, NUMBER, INTEGER, FLAG, ONE_OF -> {}
+        }
+        if (parameter.name().equals("label")) {
+            columns.stream()
+                    .skip(before)
+                    .forEach(own -> label.addAll(RecipeColumn.of(own, 0).storedBeneath()));
         }
     }
 
@@ -159,9 +171,6 @@ final class ArgumentRules {
                 splits.noteCurve(
                         variable.recipe(), curve.kind(), names.one(curve.base()).recipe());
             }
-            if (variable.isStored()) {
-                uses.asStored(variable);
-            }
         }
     }
 
@@ -180,6 +189,7 @@ final class ArgumentRules {
     private void weight(Formula formula) {
         Denial.unless(isListed(formula, policy.weights()), Refusal.UNDECLARED_WEIGHT);
         columns.add(names.one(formula).recipe());
+        weights.add(ProcedureShapes.plainOf(columns.getLast()));
     }
 
     /** A model that was fitted without this site's rows could have been made to order on other members' own. */
@@ -234,8 +244,7 @@ final class ArgumentRules {
             return false;
         } else if (call.isCallOf("finite")) {
             return isDerivable(call.operand(0));
-        } else if (call.isCallOf("is.nan") && call.operand(0) instanceof Formula.Name name) {
-            uses.tested(ColumnUses.stored(names.one(name)), List.of());
+        } else if (call.isCallOf("is.nan") && call.operand(0) instanceof Formula.Name) {
             return true;
         } else if (call.isCallOf("*")) {
             return isProduct(call);
@@ -251,8 +260,8 @@ final class ArgumentRules {
         }
         Variable left = names.one(product.operand(0));
         Variable right = names.one(product.operand(1));
-        uses.inRatio(left, right);
-        uses.inRatio(right, left);
+        noteRatio(left, right);
+        noteRatio(right, left);
         RowExpr recipe = names.one(product).recipe();
         splits.noteCurve(recipe, Curve.Kind.NONE, recipe);
         return !left.recipe().equals(right.recipe());
@@ -261,11 +270,25 @@ final class ArgumentRules {
     private boolean isCurve(Formula.Call call) {
         Curve curve = Curve.of(call);
         if (curve.kind() == Curve.Kind.INVERSE) {
-            uses.inRatio(names.one(call.operand(0)), names.one(call.operand(1)));
+            noteRatio(names.one(call.operand(0)), names.one(call.operand(1)));
             return isNumber(call.operand(0)) && isDivisor(call.operand(1));
         }
-        uses.inCurve(names.one(curve.base()), curve.kind());
+        // Counts have long thin tails, and a logarithm is their usual curve. It does not tell so many values apart.
+        noteRareValues(
+                names.one(curve.base()), curve.kind() == Curve.Kind.LOG || curve.kind() == Curve.Kind.LOG_OF_ONE_MORE);
         return isNumber(curve.base());
+    }
+
+    private void noteRatio(Variable numerator, Variable divisor) {
+        Stream.of(numerator, divisor)
+                .flatMap(factor -> StoredColumn.of(factor.recipe()).stream())
+                .forEach(factor -> rarities.add(new Rarity.SparseFactor(factor)));
+        noteRareValues(divisor, true);
+    }
+
+    private void noteRareValues(Variable variable, boolean hiddenByOthers) {
+        StoredColumn.of(variable.recipe())
+                .ifPresent(column -> rarities.add(new RareValue(column.dataset(), column.index(), hiddenByOthers)));
     }
 
     private boolean isNumber(Formula formula) {
@@ -287,13 +310,11 @@ final class ArgumentRules {
         Optional<Parts> own = new Segments(policy, holdings, false)
                 .cutBy(recipe)
                 .filter(parts -> recipe.op().isLogical() && parts.starts().size() == 1);
-        own.ifPresent(parts -> parts.starts().forEach((column, starts) -> {
-            uses.tested(column, starts);
-            probes.add(new Probe(
-                    new Fragment.Sums(Cohort.allOf(column.dataset()), indicators(column.recipe(), starts)),
-                    0,
-                    Refusal.FEW_ROWS_DIFFER));
-        }));
+        own.ifPresent(parts -> parts.starts()
+                .forEach((column, starts) -> probes.add(new Probe(
+                        new Fragment.Sums(Cohort.allOf(column.dataset()), indicators(column.recipe(), starts)),
+                        0,
+                        Refusal.FEW_ROWS_DIFFER))));
         return own.isPresent();
     }
 

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.gate.OutcomeRules;
@@ -92,15 +91,19 @@ final class CheckedRows {
         return counts.computeIfAbsent(table, _ -> new PartCounts(findingsOn(table), segments, passes));
     }
 
+    Passes passes() {
+        return passes;
+    }
+
     boolean has(Rarity rarity) {
-        Table table = snapshot.tables().get(rarity.dataset());
-        Lineage name = Lineage.of("rarity").add(rarity.toString()).build();
-        return table != null
-                && findingsOn(table).read(RARITY.about(name, 0), () -> switch (rarity) {
-                    case RareValue value -> value.isFoundIn(table, workspace);
-                    case SparseFactor factor -> factor.isFoundIn(table);
-                    case RarePair pair -> pair.isFoundIn(table, workspace);
-                });
+        return switch (rarity) {
+            case Rarity.SparseFactor factor -> factor.column().tableIn(snapshot) != null && factor.isFoundIn(snapshot);
+            case RareValue value -> {
+                Table table = snapshot.tables().get(value.dataset());
+                yield table != null
+                        && findingsOn(table).read(RARITY.about(value, 0), () -> value.isFoundIn(table, workspace));
+            }
+        };
     }
 
     GroupedVariable subjectOf(RowExpr variable, Optional<Codes> codes, Division division, CountedClasses classes) {

@@ -6,19 +6,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.id.DatasetName;
-import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.PartRules;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
-/** Refuses a sum of stored columns that differ, or meet, in only a few of the site's rows. */
+/** Refuses a sum of stored columns that differ in only a few of the site's rows. */
 final class ColumnRule {
     private final Snapshot snapshot;
     private final Segments segments;
@@ -42,45 +37,6 @@ final class ColumnRule {
             copies.retainAll(storedAmong(RecipeColumn.beneath(roots, _ -> false)));
         }
         return copies;
-    }
-
-    /**
-     * Whether one cell is a polynomial in an amount and in another column that share only a few rows. Whoever can move the weights
-     * in {@code t(X) %*% (X %*% w)}, as an analyst does by naming the sites, learns each coefficient and so the sum over those rows.
-     */
-    boolean mixesRarePair(Fragment fragment) {
-        List<RowExpr> sides = switch (fragment) {
-            case Fragment.Sums sums -> List.of(sums.input(), RowExpr.ONE);
-            case Fragment.Cross cross -> cross.operands();
-            case Fragment.KeptGramProduct product -> product.asCross().operands();
-            // The gate withholds such a cell of a table, and the others are no polynomials.
-            case Fragment.Moments _,
-                    Fragment.Extremes _,
-                    Fragment.LogisticPath _,
-                    Fragment.Curvature _,
-                    Fragment.Groups _,
-                    Fragment.LogitFit _ -> List.of();
-        };
-        Table first = firstBeside(fragment.cohort().base());
-        Set<Set<StoredColumn>> pairs = sides.isEmpty()
-                ? Set.of()
-                : counts.apply(first).rarePairs(Division.wholeOf(snapshot, first), rules, this::isAmount);
-        if (pairs.isEmpty()) {
-            return false;
-        }
-        Set<Set<StoredColumn>> left = variablesOf(sides.getFirst());
-        Set<Set<StoredColumn>> right = variablesOf(sides.getLast());
-        Set<StoredColumn> onTheLeft = left.stream().flatMap(Set::stream).collect(Collectors.toSet());
-        Set<StoredColumn> onTheRight = right.stream().flatMap(Set::stream).collect(Collectors.toSet());
-        List<Set<StoredColumn>> mixed = Stream.concat(left.stream(), right.stream())
-                .filter(columns -> columns.size() > 1)
-                .toList();
-        return pairs.stream()
-                .map(List::copyOf)
-                .anyMatch(pair -> Stream.of(pair, pair.reversed())
-                                .anyMatch(
-                                        own -> onTheLeft.contains(own.getFirst()) && onTheRight.contains(own.getLast()))
-                        || mixed.stream().anyMatch(columns -> columns.containsAll(pair)));
     }
 
     /** Of a table's borrowers. A near copy is left out unless cohorts may test it, since nobody can sum by it. */
@@ -111,15 +67,6 @@ final class ColumnRule {
             Table first = firstBeside(dataset);
             return counts.apply(first).order(first, snapshot);
         });
-    }
-
-    /** For each column of a recipe, the stored columns in which it is a polynomial. */
-    private static Set<Set<StoredColumn>> variablesOf(RowExpr recipe) {
-        Predicate<RecipeColumn> isCurve = column -> column.step().op().isLogical()
-                || (column.step().op() instanceof RowOp.Unary(UnaryOp function) && function != UnaryOp.NEGATE);
-        return RecipeColumn.allOf(recipe)
-                .map(column -> storedAmong(RecipeColumn.beneath(List.of(column), isCurve)))
-                .collect(Collectors.toSet());
     }
 
     private static Set<StoredColumn> storedAmong(Set<RecipeColumn> columns) {

@@ -56,7 +56,7 @@ record Edge(double at, double low, double high, List<Double> cuts) {
     }
 
     /** A cohort may take the rows that lie on a cut, or leave them. */
-    private DoubleStream declared() {
+    DoubleStream declared() {
         return cuts.stream().flatMapToDouble(cut -> DoubleStream.of(Math.nextDown(cut), cut));
     }
 

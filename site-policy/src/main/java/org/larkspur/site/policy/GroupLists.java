@@ -87,6 +87,10 @@ final class GroupLists {
         if (small.isPresent()) {
             return small.map(Ruling::refusing);
         }
+        if (asked.use() == Fragment.Groups.Use.FITS) {
+            IntPredicate fits = isGuarded ? judge.fitting(asked)::get : _ -> true;
+            return Optional.of(new Ruling.Listed(asked, GroupList.ofVerdicts(cols, fits), OptionalLong.empty()));
+        }
         List<GroupedVariable> subjects = RecipeColumn.allOf(asked.columns())
                 .map(column -> subjectOf(column, asked))
                 .toList();

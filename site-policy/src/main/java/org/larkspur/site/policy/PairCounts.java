@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.larkspur.algebra.rows.Cohort;
-import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.site.store.Snapshot;
+import org.larkspur.site.survey.GroupSurvey;
 import org.larkspur.site.survey.PairSurvey;
+import org.larkspur.site.survey.RowTest;
 
 /**
  * For any two {@link ColumnSet}s of some borrowers, the rows that they share in each part. No cap, fill, shift or scale changes those
@@ -29,15 +31,15 @@ final class PairCounts {
 
     private final Parts parts;
     private final Map<ColumnSet, Integer> numbers = new HashMap<>();
-    private final Map<Integer, long[]> shared;
-    private final long bytes;
+    private final Map<Integer, long[]> shared = new HashMap<>();
+    private final PairSurvey.Plan plan;
 
     /** Takes a pass over the columns that have zeros or gaps, up to the division's end. */
     PairCounts(List<StoredColumn> columns, Division division, Passes passes) {
         Snapshot snapshot = division.snapshot();
         List<ColumnSet> counted = new ArrayList<>();
         for (StoredColumn column : columns) {
-            numbers.put(ColumnSet.nonZeroOf(column), PairSurvey.ALL);
+            numbers.put(ColumnSet.nonZeroOf(column), 0);
             numbers.put(ColumnSet.gapsOf(column), EMPTY);
             if (column.hasZerosIn(snapshot)) {
                 counted.add(ColumnSet.nonZeroOf(column));
@@ -47,35 +49,22 @@ final class PairCounts {
             }
         }
         IntStream.range(0, counted.size()).forEach(at -> numbers.put(counted.get(at), 1 + at));
-        long ofAPart = PairSurvey.bytesOf(counted.size());
+        List<List<RowTest>> sets = Stream.concat(
+                        Stream.of(List.<RowTest>of()), counted.stream().map(set -> List.of(set.test())))
+                .toList();
+        long ofAPart = PairSurvey.bytesOf(sets.size(), sets.size());
         parts = division.parts().mostHeld(snapshot) * (double) ofAPart <= MOST_BYTES_BY_PART
                 ? division.parts()
                 : Parts.ONE;
-        long mostParts = (long) parts.mostHeld(snapshot);
-        bytes = mostParts * ofAPart + (long) BYTES_OF_A_SET * numbers.size();
-        List<StoredColumn> read =
-                counted.stream().map(ColumnSet::column).distinct().toList();
-        boolean[] isGaps = new boolean[counted.size()];
-        IntStream.range(0, isGaps.length)
-                .forEach(at -> isGaps[at] = counted.get(at).isGaps());
         Cohort all = Cohort.allOf(division.table().holding().dataset());
-        shared = passes.take(
-                        all,
-                        new PairSurvey.Plan(
-                                all,
-                                read.isEmpty() ? RowExpr.ONE : StoredColumn.sideBySide(read),
-                                counted.stream()
-                                        .mapToInt(set -> read.indexOf(set.column()))
-                                        .toArray(),
-                                isGaps,
-                                parts.asRecipe(),
-                                mostParts,
-                                division.end())::consumer)
-                .findings();
+        GroupSurvey.Strata strata = new GroupSurvey.Strata(
+                parts.asRecipe(), (int) parts.mostHeld(snapshot), new long[] {0}, List.of(), division.end());
+        plan = new PairSurvey.Plan(all, sets, sets.size(), strata, -1);
+        passes.take(all, plan::consumer).findings().forEach((stratum, counts) -> shared.put(stratum.part(), counts));
     }
 
     long bytes() {
-        return bytes;
+        return plan.bytes() + (long) BYTES_OF_A_SET * numbers.size();
     }
 
     long shared(int part, ColumnSet one, ColumnSet other) {
@@ -104,6 +93,6 @@ final class PairCounts {
 
     private long shared(int part, int one, int other) {
         long[] counts = shared.get(parts.equals(Parts.ONE) ? 0 : part);
-        return counts == null || one == EMPTY || other == EMPTY ? 0 : counts[PairSurvey.cellOf(one, other)];
+        return counts == null || one == EMPTY || other == EMPTY ? 0 : counts[plan.cellOf(one, other)];
     }
 }

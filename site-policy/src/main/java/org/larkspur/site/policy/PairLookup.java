@@ -44,16 +44,9 @@ final class PairLookup {
                 && pairs > 0
                 && (compared >= (long) PAIRS_OF_A_PASS * division.table().blocks()
                         || findings.known(question).isPresent())) {
-            return Optional.of(counted());
-        }
-        return counts;
-    }
-
-    PairCounts counted() {
-        if (counts.isEmpty()) {
             counts = Optional.of(findings.read(question, () -> new PairCounts(columns.get(), division, passes)));
             findings.workspace().take(counts.get().bytes());
         }
-        return counts.get();
+        return counts;
     }
 }

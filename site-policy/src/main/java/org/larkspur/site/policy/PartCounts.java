@@ -4,13 +4,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.larkspur.algebra.Lineage;
@@ -34,7 +32,6 @@ final class PartCounts {
     private static final int LARGEST_CODE = 99;
 
     private static final int BYTES_OF_A_COLUMN = 96;
-    private static final int BYTES_OF_A_PAIR = 128;
 
     private static final Kind<Census> CENSUS = Kind.small("census");
     private static final Kind<Optional<Thin>> THIN = Kind.small("thin");
@@ -43,8 +40,6 @@ final class PartCounts {
     private static final Kind<ColumnOrder> ORDER = new Kind<>("order", ColumnOrder::bytes);
     private static final Kind<Set<StoredColumn>> NEAR_COPIES =
             new Kind<>("near copies", columns -> (long) BYTES_OF_A_COLUMN * columns.size());
-    private static final Kind<Set<Set<StoredColumn>>> RARE_PAIRS =
-            new Kind<>("rare pairs", pairs -> (long) BYTES_OF_A_PAIR * pairs.size());
 
     record Census(int partsHeld, Optional<Thin> thin) {}
 
@@ -135,33 +130,6 @@ final class PartCounts {
                 () -> new NearCopies(snapshot, rules, workspace)
                         .among(segments.columnsBeside(table.holding().dataset()))
                         .keySet());
-    }
-
-    /** Each amount that has zeros, with each other column that has zeros and is not zero in a few of the same rows. */
-    Set<Set<StoredColumn>> rarePairs(Division whole, PartRules rules, Predicate<StoredColumn> isAmount) {
-        return findings.read(RARE_PAIRS.about(declared, rules.threshold()), () -> {
-            List<StoredColumn> sparse = segments
-                    .columnsBeside(whole.table().holding().dataset())
-                    .stream()
-                    .filter(column -> column.hasZerosIn(whole.snapshot()))
-                    .toList();
-            List<StoredColumn> amounts = sparse.stream().filter(isAmount).toList();
-            Set<Set<StoredColumn>> rare = new HashSet<>();
-            if (amounts.isEmpty() || sparse.size() < 2) {
-                return rare;
-            }
-            PairCounts counts = pairsOf(whole).counted();
-            for (StoredColumn amount : amounts) {
-                for (StoredColumn other : sparse) {
-                    if (!other.equals(amount)
-                            && rules.isThin(counts.shared(0, ColumnSet.nonZeroOf(amount), ColumnSet.nonZeroOf(other)))
-                            && rare.add(Set.of(amount, other))) {
-                        workspace.take(BYTES_OF_A_PAIR);
-                    }
-                }
-            }
-            return rare;
-        });
     }
 
     boolean isAmount(StoredColumn column, Snapshot snapshot) {

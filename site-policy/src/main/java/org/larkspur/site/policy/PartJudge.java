@@ -1,7 +1,11 @@
 package org.larkspur.site.policy;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -135,7 +139,9 @@ final class PartJudge {
         if (site.certificates().missing().isEmpty()) {
             check(open, this::addSets);
             check(open, this::needsEnoughInEachSet);
-            open.forEach(sum -> sum.tooNear.forEach(Runnable::run));
+            check(open, sum -> sum.tooNear.forEach(Runnable::run));
+            open.removeIf(sum -> purpose == Purpose.OUTCOME || GateProbe.is(sum.fragment));
+            needEnoughInEachCell(open);
         }
         places.forEach(place -> LOG.info("A sum is refused, since it would single out a few of {}", place));
         places.clear();
@@ -167,9 +173,6 @@ final class PartJudge {
     private void needsDistinctColumns(Sum sum) {
         columns.nearCopiesIn(sum.fragment, sum.roots())
                 .forEach(column -> sum.objections.add(new Objection(Refusal.NEAR_COPY, Optional.of(column))));
-        if (sum.objections.isEmpty() && site.screen().conditions().isEmpty() && columns.mixesRarePair(sum.fragment)) {
-            sum.objections.add(Objection.of(Refusal.FEW_ROWS_IN_PAIR));
-        }
     }
 
     /** No difference of two extremes gives a sum, so their edges do not matter. */
@@ -212,11 +215,7 @@ final class PartJudge {
     }
 
     private void addSets(Sum sum) {
-        if (sum.purpose == Purpose.OUTCOME) {
-            return;
-        }
-        List<SummedSet> tails = ClampedTails.behind(sum.fragment, sum.roots(), site);
-        if (sum.isLeftToTheGate() && tails.isEmpty()) {
+        if (sum.purpose == Purpose.OUTCOME || sum.isLeftToTheGate()) {
             return;
         }
         SummedSets summed = new SummedSets(sum.fragment, sum.rows.others(), snapshot, columns);
@@ -234,7 +233,6 @@ final class PartJudge {
             };
             summed.forEachBehind(
                     !sum.isDivided(), workspace, division.rewrites().withoutFlagsToo(add));
-            tails.forEach(add);
             sum.sets.put(division, search);
         }
     }
@@ -242,6 +240,63 @@ final class PartJudge {
     private void needsEnoughInEachSet(Sum sum) {
         sum.sets.forEach((division, search) -> search.thin()
                 .forEach((set, place) -> sum.refuse(set.recipes(), division, place, gatesWordFor(set, place, sum))));
+    }
+
+    /** Which of the columns may be fitted together. */
+    BitSet fitting(Fragment.Groups asked) {
+        Sum sum = new Sum(asked, Purpose.TRIAL_FOR_JOB);
+        CellRule rule = CellRule.of(asked, sum.rows.others(), site);
+        Set<RowClass> classes = rule.classes();
+        return rule.fitting(
+                asked,
+                sum.divisions.stream()
+                        .flatMap(division -> rule.thinIn(division, classes).stream())
+                        .toList());
+    }
+
+    /** Sums that follow each other share a pass, if they are judged in the same rows. */
+    private void needEnoughInEachCell(List<Sum> open) {
+        Map<Sum, CellRule> together = new LinkedHashMap<>();
+        Set<RowClass> classes = new HashSet<>();
+        check(open, sum -> {
+            CellRule rule = CellRule.of(sum.fragment, sum.rows.others(), site);
+            Set<RowClass> own = rule.classes();
+            if (own.isEmpty()) {
+                return;
+            }
+            if (RowClass.union(classes, own).size() > Math.max(CellRule.CLASSES_OF_A_PASS, own.size())
+                    || together.entrySet().stream()
+                            .limit(1)
+                            .anyMatch(first -> !first.getKey().divisions.equals(sum.divisions)
+                                    || !first.getValue().filters().equals(rule.filters()))) {
+                refuseThinCells(together, classes);
+            }
+            together.put(sum, rule);
+            classes.addAll(own);
+        });
+        refuseThinCells(together, classes);
+    }
+
+    /** Each objection is to the last column of a cell that no earlier one accounts for. */
+    private void refuseThinCells(Map<Sum, CellRule> sums, Set<RowClass> classes) {
+        Set<RowClass> counted = Set.copyOf(classes);
+        sums.forEach((sum, rule) -> {
+            Set<StoredColumn> blamed = new HashSet<>();
+            for (Division division : sum.divisions) {
+                for (CellRule.ThinCell cell : rule.thinIn(division, counted)) {
+                    if (Collections.disjoint(cell.columns(), blamed)) {
+                        cell.columns().stream().max(Comparator.naturalOrder()).ifPresent(blamed::add);
+                        sum.refuse(
+                                cell.columns().stream().map(StoredColumn::recipe),
+                                division,
+                                cell.place(),
+                                Refusal.FEW_ROWS_IN_PAIR);
+                    }
+                }
+            }
+        });
+        sums.clear();
+        classes.clear();
     }
 
     private static Refusal gatesWordFor(SummedSet set, Thin place, Sum sum) {

@@ -33,6 +33,7 @@ final class ProcedureShapes implements Screen {
     private final Set<RowExpr> cohort;
     private final List<Probe> probes;
     private final List<Rarity> rarities;
+    private final Roles roles;
     private final Optional<Splits> splits;
     private final Set<RowExpr> conditions;
     private final List<List<RowExpr>> conjunctions;
@@ -54,9 +55,11 @@ final class ProcedureShapes implements Screen {
             Set<RowExpr> cohort,
             List<Probe> probes,
             List<Rarity> rarities,
+            Roles roles,
             Optional<Splits> splits,
             boolean onlyCounts) {
         this.onlyCounts = onlyCounts;
+        this.roles = roles;
         this.splits = splits;
         this.conjunctions = conjunctions;
         this.conditions = conjunctions.stream().flatMap(List::stream).collect(Collectors.toSet());
@@ -83,6 +86,11 @@ final class ProcedureShapes implements Screen {
     @Override
     public List<Rarity> rarities() {
         return rarities;
+    }
+
+    @Override
+    public Roles roles() {
+        return roles;
     }
 
     @Override

@@ -35,6 +35,18 @@ public interface Screen {
         return List.of();
     }
 
+    /**
+     * What a procedure's arguments are for.
+     *
+     * @param weights and offsets, for which the owner has vouched
+     * @param scoresAModel whether its coefficients come from an earlier fit, whose cells were judged then
+     */
+    record Roles(Set<StoredColumn> label, Set<RowExpr> weights, boolean scoresAModel) {}
+
+    default Roles roles() {
+        return new Roles(Set.of(), Set.of(), false);
+    }
+
     /** For a call of a procedure, those that its arguments put on this site's rows. */
     default Optional<Set<RowExpr>> conditions() {
         return Optional.empty();

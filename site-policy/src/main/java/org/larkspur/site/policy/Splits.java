@@ -90,7 +90,7 @@ final class Splits {
     }
 
     /** A clip's limit is an edge: with and without it, a sum differs by the rows beyond. The library's curves bend any score at 0. */
-    private Optional<Split> clipOf(RecipeColumn clip) {
+    Optional<Split> clipOf(RecipeColumn clip) {
         if (!isClip(clip) || clip.inputs().getLast().isZero()) {
             return Optional.empty();
         }

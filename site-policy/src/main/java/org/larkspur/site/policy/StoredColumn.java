@@ -10,6 +10,7 @@ import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
+import org.larkspur.gate.view.ColumnStatistics;
 import org.larkspur.site.store.Snapshot;
 import org.larkspur.site.store.Table;
 
@@ -63,6 +64,15 @@ record StoredColumn(RowOp.Source source, int index) implements Comparable<Stored
 
     boolean isFlagIn(Snapshot snapshot) {
         return tableIn(snapshot).statistics(index).isFlag(tableIn(snapshot).rows());
+    }
+
+    /** Whether it is 0 or 1 wherever it is not missing. */
+    boolean holdsFlagsIn(Snapshot snapshot) {
+        ColumnStatistics cells = tableIn(snapshot).statistics(index);
+        double ones = cells.mean() * (double) (tableIn(snapshot).rows() - cells.nonFinite());
+        return cells.min() == 0
+                && cells.max() == 1
+                && Math.abs(ones - (double) (cells.nonZero() - cells.nonFinite())) < 1e-3;
     }
 
     /** Text, or a flag however it is declared. */

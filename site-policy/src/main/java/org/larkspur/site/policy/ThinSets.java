@@ -20,7 +20,7 @@ import org.larkspur.algebra.rows.RowExpr;
 final class ThinSets {
     private static final int MOST_BYTES = 2 << 20;
     /** With its tally before any row is read. */
-    private static final int BYTES_OF_A_SET = 1024;
+    static final int BYTES_OF_A_SET = 1024;
 
     private static final int BYTES_OF_A_RECIPE = 128;
 

@@ -30,7 +30,7 @@ public final class GroupSurvey implements Shardable<Map<Stratum, long[][]>> {
             return ((long) mostParts * batches.length) << rewrites.size();
         }
 
-        private long batchOf(long row) {
+        long batchOf(long row) {
             int found = Arrays.binarySearch(batches, row);
             return batches[found >= 0 ? found : -found - 2];
         }

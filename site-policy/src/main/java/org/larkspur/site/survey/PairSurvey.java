@@ -2,6 +2,7 @@ package org.larkspur.site.survey;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.larkspur.algebra.rows.Cohort;
@@ -12,66 +13,81 @@ import org.larkspur.site.scan.RowProgram;
 import org.larkspur.site.scan.Shardable;
 import org.larkspur.site.scan.Tile;
 import org.larkspur.site.store.Table;
+import org.larkspur.site.survey.Histogram.Stratum;
 
-/**
- * Counts the rows that any two of some sets share, in each part. A set is the rows in which a column is missing, or those in which it is
- * not zero. It takes 64 rows of a part at a time, as one word for each set.
- */
-public final class PairSurvey implements Shardable<Map<Integer, long[]>> {
-    /** The number of the set of all rows. The plan's own follow it. */
-    public static final int ALL = 0;
-
+/** Counts the rows that two sets share, in each part and batch. It takes 64 rows of a stratum at a time, as one word for each set. */
+public final class PairSurvey implements Shardable<Map<Stratum, long[]>> {
     /**
-     * @param columnOfSet for each set, its position among the columns
-     * @param isGaps for each set, whether it is of the missing cells
-     * @param part numbers each row's part. No more than {@code mostParts} have rows
-     * @param end no row from this one on is counted
+     * @param sets each has the rows that pass all its tests
+     * @param leading a pair is counted if it has one of so many first sets
+     * @param firstPart only the {@code strata.mostParts()} parts from this one on are counted, unless it is negative
      */
-    public record Plan(
-            Cohort all, RowExpr columns, int[] columnOfSet, boolean[] isGaps, RowExpr part, long mostParts, long end)
-            implements ShardPlan<Map<Integer, long[]>> {
+    public record Plan(Cohort cohort, List<List<RowTest>> sets, int leading, GroupSurvey.Strata strata, int firstPart)
+            implements ShardPlan<Map<Stratum, long[]>> {
         @Override
         public PairSurvey consumer(Request request) {
-            return new PairSurvey(this, RowProgram.compile(request, all, List.of(columns, part)));
+            return new PairSurvey(this, request);
+        }
+
+        /** Where a pair lies in its stratum's counts. */
+        public int cellOf(int one, int other) {
+            return Math.toIntExact(pairsAmong(Math.max(one, other), leading) + Math.min(one, other));
+        }
+
+        public long bytes() {
+            return strata.most() * bytesOf(sets.size(), leading);
         }
     }
 
     private final Plan plan;
     private final RowProgram program;
-    private final int sets;
-    /** For each part that has rows, a lower triangle. */
-    private final Map<Integer, long[]> total = new HashMap<>();
+    private final RowTest[] tests;
+    private final int[] columnOfTest;
+    private final int[][] testsOfSet;
+    private final int columns;
+    private final Map<Stratum, long[]> total = new HashMap<>();
 
-    private PairSurvey(Plan plan, RowProgram program) {
+    private PairSurvey(Plan plan, Request request) {
+        Map<RowTest, Integer> numbers = new LinkedHashMap<>();
+        Map<RowExpr, Integer> values = new LinkedHashMap<>(Map.of(RowExpr.ONE, 0));
         this.plan = plan;
-        this.program = program;
-        this.sets = 1 + plan.columnOfSet.length;
+        this.testsOfSet = plan.sets.stream()
+                .map(set -> set.stream()
+                        .mapToInt(test -> numbers.computeIfAbsent(test, _ -> numbers.size()))
+                        .toArray())
+                .toArray(int[][]::new);
+        this.tests = numbers.keySet().toArray(RowTest[]::new);
+        this.columnOfTest = Arrays.stream(tests)
+                .mapToInt(test -> values.computeIfAbsent(test.value(), _ -> values.size()))
+                .toArray();
+        this.columns = values.size();
+        this.program = RowProgram.compile(
+                request, plan.cohort, List.of(RowExpr.concat(List.copyOf(values.keySet())), plan.strata.part()));
     }
 
-    /** Where a pair lies in its part's counts. */
-    public static int cellOf(int one, int other) {
-        int higher = Math.max(one, other);
-        return Math.toIntExact((long) higher * (higher + 1) / 2 + Math.min(one, other));
+    private static long pairsAmong(long sets, long leading) {
+        long first = Math.min(sets, leading);
+        return first * (first + 1) / 2 + (sets - first) * leading;
     }
 
-    /** Of one part's counts, where the plan has so many sets. */
-    public static long bytesOf(int sets) {
-        return 128 + (long) Long.BYTES * (cellOf(1 + sets, 0) + sets);
+    /** Of one stratum's counts. */
+    public static long bytesOf(int sets, int leading) {
+        return 128 + Long.BYTES * (pairsAmong(sets, leading) + 4L * sets);
     }
 
     @Override
     public long flopsPerRow() {
-        return program.flopsPerRow() + sets + (long) sets * sets / Long.SIZE;
+        return program.flopsPerRow() + tests.length + pairsAmong(testsOfSet.length, plan.leading) / Long.SIZE;
     }
 
     @Override
     public long bytesPerAccumulator() {
-        return program.bytesPerFrame() + plan.mostParts * bytesOf(sets - 1);
+        return program.bytesPerFrame() + plan.bytes();
     }
 
     @Override
     public long sharedBytes() {
-        return program.sharedBytes() + plan.mostParts * bytesOf(sets - 1);
+        return program.sharedBytes() + plan.bytes();
     }
 
     @Override
@@ -82,41 +98,43 @@ public final class PairSurvey implements Shardable<Map<Integer, long[]>> {
     @Override
     public Accumulator newAccumulator() {
         RowProgram.Frame frame = program.newFrame();
-        Map<Integer, Part> parts = new HashMap<>();
+        Map<Stratum, Words> strata = new HashMap<>();
         return new Visitor() {
             @Override
             public void visit(Tile tile) {
                 frame.run(tile);
                 long first = (long) tile.block() * Table.BLOCK_ROWS;
                 int[] rows = tile.rows();
-                for (int i = 0; i < tile.count() && first + rows[i] < plan.end; i++) {
-                    parts.computeIfAbsent((int) frame.values(1)[i], _ -> new Part())
-                            .add(frame.values(0), i * plan.columns.cols());
+                for (int i = 0; i < tile.count() && first + rows[i] < plan.strata.end(); i++) {
+                    int part = (int) frame.values(1)[i];
+                    if (plan.firstPart < 0
+                            || (part >= plan.firstPart && part < plan.firstPart + plan.strata.mostParts())) {
+                        strata.computeIfAbsent(
+                                        new Stratum(part, plan.strata.batchOf(first + rows[i]), 0), _ -> new Words())
+                                .add(frame.values(0), i * columns);
+                    }
                 }
             }
 
             @Override
             public void finish() {
-                parts.forEach((number, part) -> {
-                    part.countPairs();
-                    absorb(Map.of(number, part.shared));
+                strata.forEach((stratum, words) -> {
+                    words.countPairs();
+                    absorb(Map.of(stratum, words.shared));
                 });
             }
         };
     }
 
-    private final class Part {
-        private final long[] shared = new long[cellOf(sets, 0)];
-        private final long[] members = new long[sets];
+    private final class Words {
+        private final long[] shared = new long[plan.cellOf(testsOfSet.length, 0)];
+        private final long[] taken = new long[tests.length];
+        private final long[] members = new long[testsOfSet.length];
         private int rows;
 
         void add(double[] cells, int first) {
-            members[ALL] |= 1L << rows;
-            for (int set = 1; set < sets; set++) {
-                long size = Double.doubleToRawLongBits(cells[first + plan.columnOfSet[set - 1]]) & Long.MAX_VALUE;
-                long most = plan.isGaps[set - 1] ? Double.doubleToRawLongBits(Double.POSITIVE_INFINITY) : 0;
-                // Without a branch, which sparse columns would mispredict.
-                members[set] |= ((most - size) >>> 63) << rows;
+            for (int test = 0; test < tests.length; test++) {
+                taken[test] |= (tests[test].takes(cells[first + columnOfTest[test]]) ? 1L : 0L) << rows;
             }
             if (++rows == Long.SIZE) {
                 countPairs();
@@ -124,15 +142,19 @@ public final class PairSurvey implements Shardable<Map<Integer, long[]>> {
         }
 
         void countPairs() {
-            for (int higher = 0; higher < sets; higher++) {
-                long own = members[higher];
-                int first = cellOf(higher, 0);
-                int end = own == 0 ? 0 : higher + 1;
+            for (int higher = 0; rows > 0 && higher < members.length; higher++) {
+                long own = -1L >>> (Long.SIZE - rows);
+                for (int test : testsOfSet[higher]) {
+                    own &= taken[test];
+                }
+                members[higher] = own;
+                int first = plan.cellOf(higher, 0);
+                int end = own == 0 ? 0 : Math.min(higher + 1, plan.leading);
                 for (int lower = 0; lower < end; lower++) {
                     shared[first + lower] += Long.bitCount(own & members[lower]);
                 }
             }
-            Arrays.fill(members, 0);
+            Arrays.fill(taken, 0);
             rows = 0;
         }
     }
@@ -143,13 +165,13 @@ public final class PairSurvey implements Shardable<Map<Integer, long[]>> {
     }
 
     @Override
-    public Map<Integer, long[]> findings() {
+    public Map<Stratum, long[]> findings() {
         return total;
     }
 
     @Override
-    public void absorb(Map<Integer, long[]> other) {
-        other.forEach((part, more) -> total.merge(part, more, (sum, _) -> {
+    public void absorb(Map<Stratum, long[]> other) {
+        other.forEach((stratum, more) -> total.merge(stratum, more, (sum, _) -> {
             Arrays.setAll(sum, cell -> sum[cell] + more[cell]);
             return sum;
         }));
