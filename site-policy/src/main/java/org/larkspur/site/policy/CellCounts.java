@@ -54,9 +54,6 @@ final class CellCounts {
     /** Cells in which the counts cannot rule out that the first class's amount has one value in all but a few rows. */
     private final Set<Pair> doubtful = new HashSet<>();
 
-    /** Gaps that are a few by themselves. They have one certified fill, which no analyst can vary. */
-    private final Set<RowTest> fewGaps = new HashSet<>();
-
     /** @param filters only the rows that pass them are counted */
     CellCounts(Set<RowClass> classes, List<RowExpr> filters, Division division, CheckedRows site) {
         this.site = site;
@@ -80,8 +77,6 @@ final class CellCounts {
         classes.stream().filter(RowClass::isSecret).forEach(this::addSets);
         int leading = numbers.size();
         classes.stream().filter(own -> !own.isSecret()).forEach(this::addSets);
-        Map<RowTest, Integer> gaps = new HashMap<>();
-        classes.forEach(own -> own.fills().forEach(test -> gaps.put(test, numberOf(Set.of(test)))));
         List<List<RowTest>> counted =
                 numbers.keySet().stream().map(List::copyOf).toList();
 
@@ -94,13 +89,10 @@ final class CellCounts {
         for (int first = 0; first < (isOnePass ? 1 : division.parts().count()); first += parts) {
             PairSurvey.Plan plan = new PairSurvey.Plan(cohort, counted, leading, some, isOnePass ? -1 : first);
             try (var _ = site.workspace().hold(plan.bytes())) {
-                judgeEachStratum(passes.take(cohort, plan::consumer).findings(), plan, gaps);
+                judgeEachStratum(passes.take(cohort, plan::consumer).findings(), plan);
             }
         }
         readDoubtful();
-        thin.keySet()
-                .removeIf(pair -> IntStream.of(pair.one, pair.other)
-                        .anyMatch(own -> classes.get(own).fills().stream().anyMatch(fewGaps::contains)));
         return new Found(classes, thin);
     }
 
@@ -128,7 +120,7 @@ final class CellCounts {
     }
 
     /** The rows that are new since a version are those of its batch and of all later ones. */
-    private void judgeEachStratum(Map<Stratum, long[]> counts, PairSurvey.Plan plan, Map<RowTest, Integer> gaps) {
+    private void judgeEachStratum(Map<Stratum, long[]> counts, PairSurvey.Plan plan) {
         Map<Integer, long[]> later = new HashMap<>();
         counts.keySet().stream()
                 .sorted(Comparator.comparingLong(Stratum::batch).reversed().thenComparingInt(Stratum::part))
@@ -139,11 +131,6 @@ final class CellCounts {
                     // No comparison tells a count beyond the largest int from a larger one.
                     IntBinaryOperator shared =
                             (one, other) -> (int) Math.min(own[plan.cellOf(one, other)], Integer.MAX_VALUE);
-                    gaps.forEach((test, set) -> {
-                        if (rules.hasThinSide(shared.applyAsInt(0, set), shared.applyAsInt(0, 0))) {
-                            fewGaps.add(test);
-                        }
-                    });
                     judge(shared, new Thin(stratum.part(), stratum.batch(), stratum.batch() > 0));
                 });
     }
@@ -197,7 +184,7 @@ final class CellCounts {
         for (Pair pair : doubtful) {
             Pair sorted = new Pair(Math.min(pair.one, pair.other), Math.max(pair.one, pair.other));
             RowClass cell = classes.get(pair.one).within(classes.get(pair.other));
-            if (!thin.containsKey(sorted) && cell.fills().stream().noneMatch(fewGaps::contains)) {
+            if (!thin.containsKey(sorted)) {
                 Set<RowExpr> rows = cell.rows().stream().map(RowTest::recipe).collect(Collectors.toSet());
                 boolean hasAmount = IntStream.of(pair.one, pair.other)
                         .anyMatch(own -> classes.get(own)

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Fragment;
@@ -38,11 +39,11 @@ final class CellRule {
     private Value common = Value.NONE;
 
     /** @param others the filters that are no declared segments */
-    private CellRule(Fragment sum, List<RowExpr> others, CheckedRows site) {
+    private CellRule(Fragment sum, List<RowExpr> others, CheckedRows site, BiPredicate<RowExpr, Double> isFixedFill) {
         boolean isProcedure = site.screen().conditions().isPresent();
         this.site = site;
         this.factors = new Factors(
-                Stream.concat(sum.operands().stream(), others.stream()).toList(), site);
+                Stream.concat(sum.operands().stream(), others.stream()).toList(), site, isFixedFill);
         this.allRows = factors.of(Stream.of(RowClass.ALL));
         this.filters = others.stream()
                 .filter(filter -> !isProcedure && !valueOf(filter).isMixed())
@@ -51,9 +52,10 @@ final class CellRule {
         others.stream().filter(filter -> !filters.contains(filter)).forEach(this::weighBy);
     }
 
-    static CellRule of(Fragment fragment, List<RowExpr> others, CheckedRows site) {
+    static CellRule of(
+            Fragment fragment, List<RowExpr> others, CheckedRows site, BiPredicate<RowExpr, Double> isFixedFill) {
         Fragment sum = fragment instanceof Fragment.KeptGramProduct product ? product.asCross() : fragment;
-        CellRule rule = new CellRule(sum, others, site);
+        CellRule rule = new CellRule(sum, others, site, isFixedFill);
         switch (sum) {
             case Fragment.Sums sums -> rule.multiply(sums.input(), RowExpr.ONE, RowExpr.ONE);
             case Fragment.Cross cross -> rule.multiply(cross.left(), cross.right(), RowExpr.ONE);
@@ -102,7 +104,7 @@ final class CellRule {
                         .anyMatch(other -> CellCounts.isJudged(all.get(one), all.get(other), !filters.isEmpty())))
                 .forEach(one -> judged.add(all.get(one)));
         if (judged.size() > WIDE && site.screen().conditions().isEmpty()) {
-            Factors stored = new Factors(List.of(), site);
+            Factors stored = new Factors(List.of(), site, (_, _) -> true);
             judged.stream()
                     .flatMap(own -> own.columns().stream().map(StoredColumn::dataset))
                     .findAny()
@@ -115,7 +117,7 @@ final class CellRule {
 
     /** @param counted its {@link #classes}, and perhaps other sums' */
     List<ThinCell> thinIn(Division division, Set<RowClass> counted) {
-        if (counted.isEmpty()) {
+        if (counted.isEmpty() || !site.certificates().missing().isEmpty()) {
             return List.of();
         }
         Division plain = division.plain();

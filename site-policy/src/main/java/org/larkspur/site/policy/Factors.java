@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
@@ -21,7 +22,7 @@ import org.larkspur.site.survey.RowTest;
 /**
  * Splits the columns of one sum into {@link RowClass}es, and notes which of them meet in a product. Shifts, scales and curves of one
  * column change no class, since an analyst can undo them. Whatever cannot be split, such as a logit's score, counts as every pair of the
- * classes beneath it. An approved script's fills and caps make no classes, since no analyst can vary them.
+ * classes beneath it. The certified fill and an approved script's fills and caps make no classes, since no analyst can vary them.
  */
 final class Factors {
     /** A larger product counts as the pairs of its classes, and is not multiplied out. */
@@ -49,6 +50,7 @@ final class Factors {
     private final CheckedRows site;
     private final Screen.Roles roles;
     private final boolean isProcedure;
+    private final BiPredicate<RowExpr, Double> isFixedFill;
     private final Set<RowExpr> joints;
     private final Set<Split> splits;
     private final Map<RecipeColumn, Value> values = new HashMap<>();
@@ -58,7 +60,9 @@ final class Factors {
     /** For each class, those that it meets. */
     private final List<BitSet> partners = new ArrayList<>();
 
-    Factors(List<RowExpr> roots, CheckedRows site) {
+    /** @param isFixedFill whether a value's gaps take the one fill that the site has certified */
+    Factors(List<RowExpr> roots, CheckedRows site, BiPredicate<RowExpr, Double> isFixedFill) {
+        this.isFixedFill = isFixedFill;
         this.site = site;
         this.roles = site.screen().roles();
         this.isProcedure = site.screen().conditions().isPresent();
@@ -181,10 +185,15 @@ final class Factors {
         } else if (Double.isNaN(fill.get(0, inputs.get(1).index()))) {
             // Whatever fills these rows tests them again.
             return chosen;
-        } else if (isProcedure && inputs.getFirst().testsGaps() && !parts.getFirst().isMixed) {
-            RowTest known = RowTest.known(inputs.getFirst().inputs().getFirst().recipe());
-            return chosen.plus(of(Stream.of(known, known.opposite())
-                    .map(side -> classOf(columnsOf(parts.getFirst()), side).filling(known.opposite()))));
+        } else if (inputs.getFirst().testsGaps() && !parts.getFirst().isMixed) {
+            RowExpr value = inputs.getFirst().inputs().getFirst().recipe();
+            RowTest known = RowTest.known(value);
+            Set<StoredColumn> read = columnsOf(parts.getFirst());
+            return read.isEmpty()
+                            || site.screen().splits().isEmpty()
+                            || isFixedFill.test(value, fill.get(0, inputs.get(1).index()))
+                    ? chosen
+                    : chosen.plus(of(Stream.of(known, known.opposite()).map(side -> classOf(read, side))));
         }
         return times(parts.getFirst(), chosen);
     }

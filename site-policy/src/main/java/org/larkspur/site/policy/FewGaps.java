@@ -39,6 +39,17 @@ final class FewGaps {
                 .orElse(certified.fill());
     }
 
+    /** Whether the value has no gaps, or this is their one fill. */
+    boolean isFixed(RowExpr value, double fill, Division division) {
+        Optional<StoredColumn> stored = StoredColumn.of(value);
+        Optional<Codes> codes = stored.flatMap(column -> Codes.of(column.declarationIn(snapshot)));
+        return stored.filter(column -> column.gapsIn(snapshot) == 0).isPresent()
+                || site.certificates()
+                        .of(site.subjectOf(value, codes, division, CountedClasses.NONE))
+                        .filter(groups -> Math.abs(fill - fillOf(value, groups)) <= SAME_FILL * Math.abs(fill))
+                        .isPresent();
+    }
+
     /** A top bin of one value would give any sum as if the gaps had that value. A fit differs from that by the gaps alone. */
     static boolean showsGapsAtTop(List<CertifiedGroup> bins, double fill) {
         return bins.size() > 1 && !Double.isNaN(modeOf(bins.getLast())) && modeOf(bins.getLast()) != fill;

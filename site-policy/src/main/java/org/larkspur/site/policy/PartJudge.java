@@ -81,6 +81,10 @@ final class PartJudge {
                     .toList();
         }
 
+        CellRule cells() {
+            return CellRule.of(fragment, rows.others(), site, (value, fill) -> gaps.isFixed(value, fill, division));
+        }
+
         boolean isDivided() {
             return division.isLinked() || !division.parts().equals(Parts.ONE) || division.hasEarlierVersions();
         }
@@ -260,7 +264,7 @@ final class PartJudge {
     /** Which of the columns may be fitted together. */
     BitSet fitting(Fragment.Groups asked) {
         Sum sum = new Sum(asked, Purpose.TRIAL_FOR_JOB);
-        CellRule rule = CellRule.of(asked, sum.rows.others(), site);
+        CellRule rule = sum.cells();
         Set<RowClass> classes = rule.classes();
         return rule.fitting(
                 asked,
@@ -274,7 +278,7 @@ final class PartJudge {
         Map<Sum, CellRule> together = new LinkedHashMap<>();
         Set<RowClass> classes = new HashSet<>();
         check(open, sum -> {
-            CellRule rule = CellRule.of(sum.fragment, sum.rows.others(), site);
+            CellRule rule = sum.cells();
             Set<RowClass> own = rule.classes();
             if (own.isEmpty()) {
                 return;

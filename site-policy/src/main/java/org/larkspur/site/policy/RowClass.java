@@ -16,7 +16,6 @@ import org.larkspur.site.survey.RowTest;
  * @param nonZero takes those of its rows in which its amount, if it has one, is not 0
  * @param isSecret whether a sum over its rows is more than a count, or is a count of an undeclared label
  * @param edge if its rows are those up to an edge that the analyst could have placed elsewhere on the tree
- * @param fills take the gaps by which it divides the rows, where a fill does so
  */
 record RowClass(
         Set<StoredColumn> columns,
@@ -24,27 +23,21 @@ record RowClass(
         Set<RowTest> nonZero,
         Optional<StoredColumn> amount,
         boolean isSecret,
-        Optional<Split.AtEdge> edge,
-        Set<RowTest> fills) {
+        Optional<Split.AtEdge> edge) {
     static final RowClass ALL = of(Set.of(), Set.of(), false);
 
     static RowClass of(Set<StoredColumn> columns, Set<RowTest> rows, boolean isSecret) {
-        return new RowClass(columns, rows, rows, Optional.empty(), isSecret, Optional.empty(), Set.of());
+        return new RowClass(columns, rows, rows, Optional.empty(), isSecret, Optional.empty());
     }
 
     static RowClass ofAmount(StoredColumn column, Snapshot snapshot) {
         Set<RowTest> known = column.gapsIn(snapshot) > 0 ? Set.of(RowTest.known(column.recipe())) : Set.of();
         Set<RowTest> nonZero = column.hasZerosIn(snapshot) ? Set.of(RowTest.nonZero(column.recipe())) : Set.of();
-        return new RowClass(
-                Set.of(column), known, union(known, nonZero), Optional.of(column), true, Optional.empty(), Set.of());
+        return new RowClass(Set.of(column), known, union(known, nonZero), Optional.of(column), true, Optional.empty());
     }
 
     RowClass at(Split.AtEdge edge) {
-        return new RowClass(columns, rows, nonZero, amount, isSecret, Optional.of(edge), fills);
-    }
-
-    RowClass filling(RowTest gaps) {
-        return new RowClass(columns, rows, nonZero, amount, isSecret, edge, Set.of(gaps));
+        return new RowClass(columns, rows, nonZero, amount, isSecret, Optional.of(edge));
     }
 
     /** The cell over which this one's amount is summed, in a product with the other. */
@@ -55,8 +48,7 @@ record RowClass(
                 union(nonZero, other.nonZero),
                 amount,
                 isSecret || other.isSecret,
-                Optional.empty(),
-                union(fills, other.fills));
+                Optional.empty());
     }
 
     /** Takes about half of the rows that have an amount, and all or none of those that have one value. */
