@@ -67,10 +67,13 @@ def test_but_not_in_place_of_a_mean_that_was_asked_for(client):
     assert logit(client, ["income", "debt"], impute="mean").repairs_ == {"debt": ["left out"]}
 
 
-def test_a_spline_loses_only_its_thin_knot(client):
-    model = logit(client, ["spline(age, 3)"])
-    assert model.repairs_ == {"spline(age, 3)[3]": ["knot at 50 removed"]}
-    assert_allclose(np.diff(model.preprocess({"age": [10.0, 70]}).sum(axis=1)), 60)
+def test_a_splines_thin_knots_move_to_rounder_edges_while_there_are_any(client):
+    moved = LogisticRegression(penalty=None, client=client).fit("loans", "bad", ["spline(age, 3)"])
+    assert_matches_statsmodels(moved, LOANS)
+    assert moved.repairs_ == {} and len(moved.feature_names_) == 3
+    fewer = logit(client, ["spline(age, 8)"])
+    assert all(change.endswith("removed") for own in fewer.repairs_.values() for change in own)
+    assert_allclose(np.diff(fewer.preprocess({"age": [10.0, 70]}).sum(axis=1)), 60)
 
 
 def test_a_thin_tail_is_neither_clipped_nor_a_bin(client):
