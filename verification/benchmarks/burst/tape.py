@@ -11,7 +11,7 @@ import numpy as np
 
 from ...harness.data import LoanData
 from .cohorts import Cohort
-from .jobs import DENSE_COLUMNS, Job, Logistic, Newton, Pca, Preparation, Ridge
+from .jobs import DENSE_COLUMNS, Job, Newton, Pca, Preparation, Ridge
 from .mixes import Arrival, deal
 from .refusals import LenderRules
 
@@ -78,7 +78,7 @@ class _Screen:
             first, end = np.searchsorted(lender, [each, each + 1])
             cells = data["loans"][first:end, :DENSE_COLUMNS]
             if each in rules:
-                self._rare_pairs |= rules[each].rare_pairs
+                self._rare_pairs |= rules[each].thin_pairs(inside[first:end])
                 self._countable &= ~rules[each].near_gaps
                 outside = cells[~inside[first:end]]
                 self._common_outside &= ~rules[each].thin_among(outside) & ~rules[each].alike_among(outside)
@@ -100,8 +100,7 @@ class _Screen:
         whole = isinstance(job, Pca) or (isinstance(job, Newton) and job.solver == "solve")
         usable &= self._paired | (not whole)
         usable &= np.isin(np.arange(DENSE_COLUMNS), job.design.columns)
-        if preparation.tail == "cap" and not isinstance(job, Pca):
-            self._drop_rare_pairs(job, usable)
+        self._drop_rare_pairs(job, usable)
         columns = np.flatnonzero(usable) + 1
         runs = np.split(columns, np.flatnonzero(np.diff(columns) != 1) + 1)
         ranges = tuple((int(run[0]), int(run[-1])) for run in runs)
@@ -109,10 +108,8 @@ class _Screen:
         return replace(job, design=design)
 
     def _drop_rare_pairs(self, job: Job, usable: np.ndarray) -> None:
-        """No sum may be a polynomial in both columns of one. The column that is in most pairs goes first."""
-        if not isinstance(job, Ridge):
+        """No job may have both columns of one. The column that is in most pairs goes first."""
+        if not isinstance(job, Ridge | Pca):
             usable &= ~self._rare_pairs[:-1, -1]
-        if isinstance(job, Logistic) and (not job.monitored or job.signed_labels):
-            return
         while (pairs := (self._rare_pairs[:-1, :-1] & np.outer(usable, usable)).sum(axis=1)).any():
             usable[pairs.argmax()] = False

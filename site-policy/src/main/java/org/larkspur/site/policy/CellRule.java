@@ -72,6 +72,7 @@ final class CellRule {
             // No difference of two extremes gives a sum, and no site is sent a whole fit.
             case Fragment.Extremes _, Fragment.LogitFit _, Fragment.KeptGramProduct _ -> {}
         }
+        rule.factors.addOmittedBins();
         return rule;
     }
 

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,6 +58,9 @@ final class Factors {
     private final Map<RowClass, Integer> numbers = new HashMap<>();
     private final List<RowClass> classes = new ArrayList<>();
 
+    /** By the columns that they read. */
+    private final Map<Set<StoredColumn>, Set<RowTest>> tests = new LinkedHashMap<>();
+
     /** For each class, those that it meets. */
     private final List<BitSet> partners = new ArrayList<>();
 
@@ -87,6 +91,24 @@ final class Factors {
     void meet(Value one, Value other) {
         one.classes.stream().forEach(own -> partners.get(own).or(other.classes));
         other.classes.stream().forEach(own -> partners.get(own).or(one.classes));
+    }
+
+    /** The bin that a one-hot encoding leaves out follows from the others, and so does each sum over it. */
+    void addOmittedBins() {
+        tests.forEach((read, bins) -> {
+            BitSet met = new BitSet();
+            Set<RowTest> outside = new HashSet<>();
+            for (RowTest bin : bins) {
+                BitSet own = partnersOf(numberOf(classOf(read, bin)));
+                met.or(own);
+                if (!own.isEmpty()) {
+                    outside.add(bin.opposite());
+                }
+            }
+            if (outside.size() > 1) {
+                meet(of(Stream.of(RowClass.of(read, outside, isLabel(read)))), new Value(met, false));
+            }
+        });
     }
 
     Value times(Value one, Value other) {
@@ -174,6 +196,7 @@ final class Factors {
 
     private Value ofTest(RecipeColumn test, Set<StoredColumn> read) {
         RowTest passes = RowTest.nonZero(test.recipe());
+        tests.computeIfAbsent(read, _ -> new HashSet<>()).add(passes);
         return of(Stream.of(passes, passes.opposite()).map(side -> classOf(read, side)))
                 .plus(ofEdges(splitsBeneath(List.of(test)).stream(), false));
     }

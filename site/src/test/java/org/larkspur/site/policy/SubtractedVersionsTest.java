@@ -205,6 +205,23 @@ class SubtractedVersionsTest {
 
     @Test
     @KnownIssue(value = "X18: no cover is kept for an undeclared flag", symptom = ONE_BORROWER)
+    void norDoOldLoansThatGainItAndLoseItTwoVersionsLater() throws IOException {
+        open("", "");
+        RowExpr amountOfTheLate = site.column("amount").zip(BinaryOp.MULTIPLY, site.column("late"));
+        double before = total(amountOfTheLate);
+        List<double[]> fellLate =
+                book.values().stream().filter(row -> row[LATE] == 0).limit(1000).toList();
+        fellLate.forEach(row -> row[LATE] = 1);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        fellLate.subList(1, 500).forEach(row -> row[LATE] = 0);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        fellLate.subList(500, 1000).forEach(row -> row[LATE] = 0);
+        site.publish(book);
+
+        assertThat(total(amountOfTheLate) - before).as(ONE_BORROWER).isNotEqualTo(fellLate.getFirst()[AMOUNT]);
+    }
+
+    @Test
     void norDoTheyIfAnotherVersionLiesBetween() throws IOException {
         assertLoansHideNothingByBeingCuredLater("");
     }
