@@ -30,6 +30,7 @@ def _loans():
     loans["card"] = 1 * (random.random(ROWS) < 0.3)
     has_fee = np.where(north & (loans.card == 1), np.cumsum(loans.card) <= 3, random.random(ROWS) < 0.3)
     loans["fee"] = has_fee * random.uniform(10, 90, ROWS).round(2)
+    loans["arrears"] = (random.random(ROWS) < 0.08) * random.uniform(100, 900, ROWS).round(2)
     return loans
 
 
@@ -99,3 +100,10 @@ def test_the_folds_of_a_cross_validation_are_repaired_too(client):
 def test_a_fit_with_no_column_left_is_refused(client):
     with pytest.raises(errors.TooFewRows, match="no column is left to fit, since 'staff'"):
         LogisticRegression(client=client).fit("loans", "bad", ["staff"])
+
+
+def test_the_means_of_a_sparse_amount_get_wider_bins(client):
+    table = client.means("loans", "arrears", by="income", bins=20)
+    bins = pd.cut(LOANS.income, [-np.inf, *table.upper])
+    assert 1 < len(table) < 10
+    assert_allclose(table.arrears, LOANS.groupby(bins).arrears.mean(), rtol=1e-9)
