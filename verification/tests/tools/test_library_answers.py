@@ -147,7 +147,6 @@ def test_a_histogram_and_a_mean_do_not_give_a_rare_value(client):
     assert left_over != pytest.approx(LOANS.late.max() - 2), "the one row's value follows"
 
 
-@known_issue("X17: a clip is no test, so the events beyond it are not counted", symptom="both fits were answered")
 def test_no_two_fits_differ_by_the_one_default_beyond_a_clip(client):
     with suppress(errors.TooFewRows):
         plain, clipped = (Ridge(0, winsorize=share, client=client).fit("tails", "bad", ["debt"]) for share in (0, 0.02))
@@ -175,7 +174,6 @@ def test_no_bin_is_one_value_but_for_a_few_rows(client):
         ("pca_eigen", {"columns": "income, sqrt(enquiries)"}, "RARE_VALUE"),
         ("correlation", {"columns": "income, finite(log(1 + late))"}, "RARE_VALUE"),
         ("logistic_descent", {"columns": "arrears / income", "label": 'home == "boat"'}, "SPARSE_FACTOR"),
-        ("logistic_descent", {"columns": "arrears", "label": 'home != "boat"'}, "RARE_PAIR"),
         ("prepare", {"columns": "home", "label": "arrears / income"}, "SPARSE_FACTOR"),
     ],
 )
@@ -184,6 +182,11 @@ def test_a_site_denies_columns_that_single_out_one_of_its_rows(cluster, procedur
     assert (outcome.error["refusal"]["rule"], outcome.error["refusal"]["site"]) == (rule, "north")
     log = cluster.boundary_log("north")
     assert not [line for line in log if line["job"] == outcome.job["id"] and line["kind"] == "aggregate"]
+
+
+def test_a_descent_is_refused_a_label_that_shares_one_row_with_an_amount(cluster):
+    refusal = call(cluster, "logistic_descent", columns="arrears", label='home != "boat"', step=1e-6).error["refusal"]
+    assert (refusal["rule"], refusal["site"]) == ("FEW_ROWS_IN_PAIR", "north")
 
 
 def test_a_correlation_leaves_out_only_the_rare_pair(client):
