@@ -35,7 +35,7 @@ final class CellCounts {
     /** @param thin the lower position comes first in each pair */
     record Found(List<RowClass> classes, Map<Pair, Thin> thin) {
         long bytes() {
-            return 512L * classes.size() + 72L * thin.size();
+            return 1024L * classes.size() + 72L * thin.size();
         }
     }
 
@@ -73,23 +73,34 @@ final class CellCounts {
                                 || (one.nonZero().isEmpty() && other.nonZero().isEmpty())));
     }
 
-    Found count(Passes passes) {
+    Found count() {
         classes.stream().filter(RowClass::isSecret).forEach(this::addSets);
         int leading = numbers.size();
         classes.stream().filter(own -> !own.isSecret()).forEach(this::addSets);
         List<List<RowTest>> counted =
                 numbers.keySet().stream().map(List::copyOf).toList();
 
+        // A wide table is counted in a few parts at a time, or even in a few batches, the newest first.
         GroupSurvey.Strata all = division.strata();
-        long ofAPart = all.batches().length * PairSurvey.bytesOf(counted.size(), leading);
-        int parts = Math.clamp(BYTES_OF_A_PASS / ofAPart, 1, all.mostParts());
-        boolean isOnePass = parts == all.mostParts();
-        GroupSurvey.Strata some = new GroupSurvey.Strata(all.part(), parts, all.batches(), List.of(), all.end());
+        long[] batches = all.batches();
+        long strata = BYTES_OF_A_PASS / PairSurvey.bytesOf(counted.size(), leading);
+        int parts = Math.clamp(strata / batches.length, 1, all.mostParts());
+        int window = Math.clamp(strata, 1, batches.length);
+        boolean hasAllParts = parts == all.mostParts();
         Cohort cohort = Cohort.allOf(division.table().holding().dataset()).and(filters);
-        for (int first = 0; first < (isOnePass ? 1 : division.parts().count()); first += parts) {
-            PairSurvey.Plan plan = new PairSurvey.Plan(cohort, counted, leading, some, isOnePass ? -1 : first);
-            try (var _ = site.workspace().hold(plan.bytes())) {
-                judgeEachStratum(passes.take(cohort, plan::consumer).findings(), plan);
+        for (int first = 0; first < (hasAllParts ? 1 : division.parts().count()); first += parts) {
+            Map<Integer, long[]> later = new HashMap<>();
+            for (int to = batches.length; to > 0; to -= window) {
+                GroupSurvey.Strata some = new GroupSurvey.Strata(
+                        all.part(),
+                        parts,
+                        Arrays.copyOfRange(batches, Math.max(0, to - window), to),
+                        List.of(),
+                        to == batches.length ? all.end() : batches[to]);
+                PairSurvey.Plan plan = new PairSurvey.Plan(cohort, counted, leading, some, hasAllParts ? -1 : first);
+                try (var _ = site.workspace().hold(to == batches.length ? plan.bytes() : 2 * plan.bytes())) {
+                    judgeEachStratum(site.passes().take(cohort, plan::consumer).findings(), plan, later);
+                }
             }
         }
         readDoubtful();
@@ -120,8 +131,7 @@ final class CellCounts {
     }
 
     /** The rows that are new since a version are those of its batch and of all later ones. */
-    private void judgeEachStratum(Map<Stratum, long[]> counts, PairSurvey.Plan plan) {
-        Map<Integer, long[]> later = new HashMap<>();
+    private void judgeEachStratum(Map<Stratum, long[]> counts, PairSurvey.Plan plan, Map<Integer, long[]> later) {
         counts.keySet().stream()
                 .sorted(Comparator.comparingLong(Stratum::batch).reversed().thenComparingInt(Stratum::part))
                 .forEach(stratum -> {

@@ -18,8 +18,13 @@ import org.larkspur.site.policy.Factors.Value;
  * cell's rows. For {@code sum(fees * secured)} the cells are the secured loans with a fee, and the unsecured ones with a fee.
  */
 final class CellRule {
-    /** A sum with more classes is counted with those of all the stored columns, so that a version's wide jobs share one pass. */
+    /**
+     * An approved sum with more classes is counted with those of all the stored columns, so that a version's wide jobs share one pass,
+     * unless those are {@link #WIDE_SHARE} times as many.
+     */
     private static final int WIDE = 96;
+
+    private static final int WIDE_SHARE = 6;
 
     /** The classes of several sums share a pass, up to so many. */
     static final int CLASSES_OF_A_PASS = 256;
@@ -110,8 +115,10 @@ final class CellRule {
                     .flatMap(own -> own.columns().stream().map(StoredColumn::dataset))
                     .findAny()
                     .ifPresent(dataset -> site.segments().columnsBeside(dataset).forEach(stored::ofStored));
-            judged.addAll(stored.classes());
-            judged.add(RowClass.ALL);
+            if (stored.classes().size() < WIDE_SHARE * judged.size()) {
+                judged.addAll(stored.classes());
+                judged.add(RowClass.ALL);
+            }
         }
         return judged;
     }
@@ -127,7 +134,7 @@ final class CellRule {
                         CELLS.about(
                                 List.of(plain.lineage(), site.segments().lineage(), filters, counted),
                                 site.rules().threshold()),
-                        () -> new CellCounts(counted, filters, plain, site).count(site.passes()));
+                        () -> new CellCounts(counted, filters, plain, site).count());
         int[] own = found.classes().stream().mapToInt(factors::numberOf).toArray();
         List<ThinCell> thin = new ArrayList<>();
         found.thin().forEach((pair, place) -> {

@@ -176,11 +176,14 @@ final class Factors {
             return weighsClasses ? all.mixed() : all;
         } else if (column.is(BinaryOp.MULTIPLY)
                 || column.is(BinaryOp.DIVIDE)
-                || (column.is(BinaryOp.AND) && columnsOf(all).size() > 1)) {
+                || (column.is(BinaryOp.AND) && readDifferentColumns(parts))) {
             return times(parts.getFirst(), parts.getLast());
         } else if (op instanceof RowOp.Choose) {
             return ofChoice(inputs, parts);
-        } else if (op.isLogical() && !all.isMixed) {
+        } else if (op.isLogical() && all.isMixed) {
+            // The sum has only the rows on one side of a score, which are one of its sets.
+            return Value.NONE.mixed();
+        } else if (op.isLogical()) {
             boolean isFixed = joints.contains(column.step()) || (column.testsGaps() && !isProcedure);
             return isFixed ? Value.NONE : ofTest(column, columnsOf(all));
         }
@@ -250,6 +253,15 @@ final class Factors {
 
     private boolean isLabel(Set<StoredColumn> read) {
         return roles.label().containsAll(read) && !read.stream().allMatch(site.segments()::isOutcome);
+    }
+
+    private boolean readDifferentColumns(List<Value> sides) {
+        return sides.stream()
+                        .map(this::columnsOf)
+                        .filter(read -> !read.isEmpty())
+                        .distinct()
+                        .count()
+                > 1;
     }
 
     private Set<StoredColumn> columnsOf(Value value) {

@@ -120,8 +120,9 @@ final class GroupLists {
             CertifiedGroups own = certified.get(col);
             List<CertifiedGroup> groups = lists.get(col).groups;
             Gaps gaps = fewGaps.contains(col) ? Gaps.FEW : own.gaps();
-            boolean hasFill = gaps == Gaps.FEW || (isGuarded && gaps == Gaps.MANY && asked.use() == Fragment.Groups.Use.FACTS);
- double fill = hasFill ? judge.gaps().fillOf(subjects.get(col).variable(), own) : Double.NaN;
+            boolean hasFill =
+                    gaps == Gaps.FEW || (isGuarded && gaps == Gaps.MANY && asked.use() == Fragment.Groups.Use.FACTS);
+            double fill = hasFill ? judge.gaps().fillOf(subjects.get(col).variable(), own) : Double.NaN;
             if (isGuarded && gaps == Gaps.FEW && !lists.get(col).areLevels() && FewGaps.showsGapsAtTop(groups, fill)) {
                 joinWhere(groups, at -> at == groups.size() - 1, false);
             }

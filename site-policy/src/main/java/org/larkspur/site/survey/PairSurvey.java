@@ -20,6 +20,7 @@ public final class PairSurvey implements Shardable<Map<Stratum, long[]>> {
     /**
      * @param sets each has the rows that pass all its tests
      * @param leading a pair is counted if it has one of so many first sets
+     * @param strata no row before its first batch is counted
      * @param firstPart only the {@code strata.mostParts()} parts from this one on are counted, unless it is negative
      */
     public record Plan(Cohort cohort, List<List<RowTest>> sets, int leading, GroupSurvey.Strata strata, int firstPart)
@@ -32,6 +33,11 @@ public final class PairSurvey implements Shardable<Map<Stratum, long[]>> {
         /** Where a pair lies in its stratum's counts. */
         public int cellOf(int one, int other) {
             return Math.toIntExact(pairsAmong(Math.max(one, other), leading) + Math.min(one, other));
+        }
+
+        private boolean counts(int part, long row) {
+            return row >= strata.batches()[0]
+                    && (firstPart < 0 || (part >= firstPart && part < firstPart + strata.mostParts()));
         }
 
         public long bytes() {
@@ -107,8 +113,7 @@ public final class PairSurvey implements Shardable<Map<Stratum, long[]>> {
                 int[] rows = tile.rows();
                 for (int i = 0; i < tile.count() && first + rows[i] < plan.strata.end(); i++) {
                     int part = (int) frame.values(1)[i];
-                    if (plan.firstPart < 0
-                            || (part >= plan.firstPart && part < plan.firstPart + plan.strata.mostParts())) {
+                    if (plan.counts(part, first + rows[i])) {
                         strata.computeIfAbsent(
                                         new Stratum(part, plan.strata.batchOf(first + rows[i]), 0), _ -> new Words())
                                 .add(frame.values(0), i * columns);

@@ -213,9 +213,10 @@ class SubtractedVersionsTest {
                 book.values().stream().filter(row -> row[LATE] == 0).limit(1000).toList();
         fellLate.forEach(row -> row[LATE] = 1);
         assertThat(site.publish(book)).contains("whole book: serving");
-        fellLate.subList(1, 500).forEach(row -> row[LATE] = 0);
+        add(10_000, 11_000);
+        book.tailMap(10_000L).values().forEach(row -> row[LATE] = 0);
         assertThat(site.publish(book)).contains("whole book: serving");
-        fellLate.subList(500, 1000).forEach(row -> row[LATE] = 0);
+        fellLate.subList(1, 1000).forEach(row -> row[LATE] = 0);
         site.publish(book);
 
         assertThat(total(amountOfTheLate) - before).as(ONE_BORROWER).isNotEqualTo(fellLate.getFirst()[AMOUNT]);
