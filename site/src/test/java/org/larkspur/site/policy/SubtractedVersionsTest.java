@@ -205,21 +205,20 @@ class SubtractedVersionsTest {
 
     @Test
     @KnownIssue(value = "X18: no cover is kept for an undeclared flag", symptom = ONE_BORROWER)
-    void norDoOldLoansThatGainItAndLoseItTwoVersionsLater() throws IOException {
+    void norIfTheVersionBetweenBringsLateLoansOfItsOwn() throws IOException {
         open("", "");
         RowExpr amountOfTheLate = site.column("amount").zip(BinaryOp.MULTIPLY, site.column("late"));
         double before = total(amountOfTheLate);
-        List<double[]> fellLate =
-                book.values().stream().filter(row -> row[LATE] == 0).limit(1000).toList();
-        fellLate.forEach(row -> row[LATE] = 1);
-        assertThat(site.publish(book)).contains("whole book: serving");
         add(10_000, 11_000);
-        book.tailMap(10_000L).values().forEach(row -> row[LATE] = 0);
         assertThat(site.publish(book)).contains("whole book: serving");
-        fellLate.subList(1, 1000).forEach(row -> row[LATE] = 0);
+        double second = total(amountOfTheLate);
+        add(11_000, 12_000);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        double between = total(amountOfTheLate) - second;
+        book.subMap(10_000L, 11_000L).forEach((key, row) -> row[LATE] = key == 10_000 ? 1 : 0);
         site.publish(book);
 
-        assertThat(total(amountOfTheLate) - before).as(ONE_BORROWER).isNotEqualTo(fellLate.getFirst()[AMOUNT]);
+        assertThat(total(amountOfTheLate) - between - before).as(ONE_BORROWER).isNotEqualTo(book.get(10_000L)[AMOUNT]);
     }
 
     @Test
