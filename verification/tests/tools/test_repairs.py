@@ -30,6 +30,7 @@ def _loans():
     loans["card"] = 1 * (random.random(ROWS) < 0.3)
     has_fee = np.where(north & (loans.card == 1), np.cumsum(loans.card) <= 3, random.random(ROWS) < 0.3)
     loans["fee"] = has_fee * random.uniform(10, 90, ROWS).round(2)
+    loans["arrears"] = (random.random(ROWS) < 0.08) * random.uniform(100, 900, ROWS).round(2)
     return loans
 
 
@@ -67,10 +68,13 @@ def test_but_not_in_place_of_a_mean_that_was_asked_for(client):
     assert logit(client, ["income", "debt"], impute="mean").repairs_ == {"debt": ["left out"]}
 
 
-def test_a_spline_loses_only_its_thin_knot(client):
-    model = logit(client, ["spline(age, 3)"])
-    assert model.repairs_ == {"spline(age, 3)[3]": ["knot at 50 removed"]}
-    assert_allclose(np.diff(model.preprocess({"age": [10.0, 70]}).sum(axis=1)), 60)
+def test_a_splines_thin_knots_move_to_rounder_edges_while_there_are_any(client):
+    moved = LogisticRegression(penalty=None, client=client).fit("loans", "bad", ["spline(age, 3)"])
+    assert_matches_statsmodels(moved, LOANS)
+    assert moved.repairs_ == {} and len(moved.feature_names_) == 3
+    fewer = logit(client, ["spline(age, 8)"])
+    assert all(change.endswith("removed") for own in fewer.repairs_.values() for change in own)
+    assert_allclose(np.diff(fewer.preprocess({"age": [10.0, 70]}).sum(axis=1)), 60)
 
 
 def test_a_thin_tail_is_neither_clipped_nor_a_bin(client):
@@ -96,3 +100,10 @@ def test_the_folds_of_a_cross_validation_are_repaired_too(client):
 def test_a_fit_with_no_column_left_is_refused(client):
     with pytest.raises(errors.TooFewRows, match="no column is left to fit, since 'staff'"):
         LogisticRegression(client=client).fit("loans", "bad", ["staff"])
+
+
+def test_the_means_of_a_sparse_amount_get_wider_bins(client):
+    table = client.means("loans", "arrears", by="income", bins=20)
+    bins = pd.cut(LOANS.income, [-np.inf, *table.upper])
+    assert 1 < len(table) < 10
+    assert_allclose(table.arrears, LOANS.groupby(bins).arrears.mean(), rtol=1e-9)
