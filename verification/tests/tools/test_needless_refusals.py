@@ -11,7 +11,7 @@ from larkspur import LogisticRegression, errors
 from numpy.testing import assert_allclose
 
 from ..known.marks import known_issue
-from .books import LIBRARY, cluster_of
+from .books import ANY_SCRIPT, LIBRARY, cluster_of
 from .test_library import assert_matches_statsmodels
 
 ROWS = 5000
@@ -58,10 +58,10 @@ def test_a_few_missing_ages_at_each_lender_are_filled(client):
 
 @known_issue("C21: a fit without a Hessian refuses nearly dependent columns", symptom="refused as unstable")
 def test_a_penalized_fit_takes_all_the_columns_of_a_public_table(tmp_path):
-    """Greene's credit card applications, from R's package AER."""
+    """Greene's credit card applications, from R's package AER. Sites under approvals would have the fit leave out `expenditure`."""
     exported = subprocess.check_output(["Rscript", "-e", "write.csv(get(data(CreditCard, package='AER')), row.names=FALSE)"])
     cards = pd.read_csv(io.BytesIO(exported)).rename(columns={"card": "bad"})
-    with cluster_of(tmp_path, {"north": cards[::2], "south": cards[1::2]}, LIBRARY) as cluster:
+    with cluster_of(tmp_path, {"north": cards[::2], "south": cards[1::2]}, ANY_SCRIPT) as cluster:
         for penalty in 1, 0.1, 0.01:
             model = LogisticRegression(C=penalty, merge_levels=True, client=larkspur.connect(cluster.folder))
             rates = default_rates(model, cards, list(cards.columns.drop("bad")))

@@ -22,7 +22,7 @@ def in_each_bin(more, fewer):
 
 
 def running_defaults(cluster, **args):
-    """None if it is refused. A label that is taken for a number needs no 50 events in a bin."""
+    """In the bins that the fit keeps. None if it is refused."""
     totals = running_totals(cluster, **args)
     args |= {"columns": "debt", "label": "bad"}
     prepared = call(cluster, "prepare", encodings="1", bins="1000", **args).job["id"]
@@ -30,6 +30,7 @@ def running_defaults(cluster, **args):
     if not fit.completed:
         assert fit.error["code"] == "TOO_FEW_ROWS"
         return None
+    totals = totals.loc[[*np.split(fit.outputs["model_encoding"], 2)[0][:-1, 2], np.inf]]
     *slopes, first = fit.outputs["coefficients"][:, 0]
     return totals.assign(total=np.cumsum(np.diff(totals.rows, prepend=0) * (first + np.array([0, *slopes]))))
 
@@ -38,7 +39,8 @@ def test_two_cohorts_do_not_tell_that_a_borrower_has_not_defaulted(cluster):
     everybody, long = running_defaults(cluster), running_defaults(cluster, where="short < 1")
 
     if everybody is not None and long is not None:
-        assert not sum(rows for rows, defaults in in_each_bin(everybody, long) if defaults == 0), "labels were read"
+        rows, defaults = in_each_bin(everybody, long).T
+        assert not [count for count in (*rows, *defaults, *(rows - defaults)) if 0 < count < 50], "labels were read"
 
 
 def test_no_version_only_drops_rows(cluster, tmp_path):
