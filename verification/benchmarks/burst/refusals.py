@@ -18,9 +18,9 @@ class LenderRules:
         self._cells, self._label = cells, label
         self._amount = np.array([(column == 0).any() and _is_amount(column) for column in cells.T])
         self._flag = np.array([np.isin(column, (0, 1)).all() for column in cells.T])
-        shared_gaps = sum(
-            _shared_rows(np.isnan(cells[first : first + ROWS_AT_ONCE])) for first in range(0, len(cells), ROWS_AT_ONCE)
-        )
+        shared_gaps = np.zeros((cells.shape[1],) * 2)
+        for first in range(0, len(cells), ROWS_AT_ONCE):
+            shared_gaps += _shared_rows(np.isnan(cells[first : first + ROWS_AT_ONCE]))
 
         # A class is a column and a value that its rows do not have.
         classes = [(at, value) for at, column in enumerate([*cells.T, label]) for value in _heavy_values(column)]

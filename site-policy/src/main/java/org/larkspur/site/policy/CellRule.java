@@ -11,10 +11,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.site.policy.Factors.Value;
+import org.larkspur.site.policy.SumFactors.Value;
 
 /**
- * Every cell that a sum's {@link Factors} can form must have no rows in a part, or enough. No amount may have one value in all but a few of a
+ * Every cell that a sum's {@link SumFactors} can form must have no rows in a part, or enough. No amount may have one value in all but a few of a
  * cell's rows. For {@code sum(fees * secured)} the cells are the secured loans with a fee, and the unsecured ones with a fee.
  */
 final class CellRule {
@@ -35,7 +35,7 @@ final class CellRule {
     record ThinCell(int one, int other, Set<StoredColumn> columns, Thin place) {}
 
     private final CheckedRows site;
-    private final Factors factors;
+    private final SumFactors factors;
     private final Value allRows;
 
     /** An approved script's own. Nobody can ask for the rows outside them, so they make no classes. */
@@ -47,7 +47,7 @@ final class CellRule {
     private CellRule(Fragment sum, List<RowExpr> others, CheckedRows site, BiPredicate<RowExpr, Double> isFixedFill) {
         boolean isProcedure = site.screen().conditions().isPresent();
         this.site = site;
-        this.factors = new Factors(
+        this.factors = new SumFactors(
                 Stream.concat(sum.operands().stream(), others.stream()).toList(), site, isFixedFill);
         this.allRows = factors.of(Stream.of(RowClass.ALL));
         this.filters = others.stream()
@@ -110,7 +110,7 @@ final class CellRule {
                         .anyMatch(other -> CellCounts.isJudged(all.get(one), all.get(other), !filters.isEmpty())))
                 .forEach(one -> judged.add(all.get(one)));
         if (judged.size() > WIDE && site.screen().conditions().isEmpty()) {
-            Factors stored = new Factors(List.of(), site, (_, _) -> true);
+            SumFactors stored = new SumFactors(List.of(), site, (_, _) -> true);
             judged.stream()
                     .flatMap(own -> own.columns().stream().map(StoredColumn::dataset))
                     .findAny()

@@ -50,6 +50,6 @@ public record RowTest(RowExpr value, double low, double high, boolean isInside, 
 
     private static long hashOf(double cell) {
         long bits = Double.doubleToRawLongBits(cell + 0.0);
-        return (bits ^ bits >>> Integer.SIZE) * 0x9E3779B97F4A7C15L >>> Integer.SIZE;
+        return ((bits ^ (bits >>> Integer.SIZE)) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE;
     }
 }

@@ -25,7 +25,7 @@ import org.larkspur.site.survey.RowTest;
  * column change no class, since an analyst can undo them. Whatever cannot be split, such as a logit's score, counts as every pair of the
  * classes beneath it. The certified fill and an approved script's fills and caps make no classes, since no analyst can vary them.
  */
-final class Factors {
+final class SumFactors {
     /** A larger product counts as the pairs of its classes, and is not multiplied out. */
     private static final int MOST_CELLS = 256;
 
@@ -65,7 +65,7 @@ final class Factors {
     private final List<BitSet> partners = new ArrayList<>();
 
     /** @param isFixedFill whether a value's gaps take the one fill that the site has certified */
-    Factors(List<RowExpr> roots, CheckedRows site, BiPredicate<RowExpr, Double> isFixedFill) {
+    SumFactors(List<RowExpr> roots, CheckedRows site, BiPredicate<RowExpr, Double> isFixedFill) {
         this.isFixedFill = isFixedFill;
         this.site = site;
         this.roles = site.screen().roles();
