@@ -196,8 +196,8 @@ class CellRuleTest {
                 random.nextInt(3) == 0 ? random.nextInt(200, 900) : 0,
                 random.nextInt(1000, 4000),
                 random.nextInt(2),
-                random.nextInt(3) / 2,
-                random.nextInt(3) / 2,
+                random.nextInt(3) == 2 ? 1 : 0,
+                random.nextInt(3) == 2 ? 1 : 0,
                 random.nextInt(10)
             });
         }
