@@ -35,7 +35,8 @@ def client(tmp_path_factory, rows):
     """The smallest lender has under 100 defaults, so a score has one bin."""
     folder = tmp_path_factory.mktemp("validators")
     assert (EXAMPLE["deal"](rows[["Status", *COLUMNS]], "loans", folder / "data", [60, 33, 7]) == rows.lender).all()
-    (folder / "policy.json").write_text(json.dumps(POLICY | {"segments": {}, "weights": {"loans": ["Amount"]}}))
+    terms = {"segments": {}, "weights": {"loans": ["Amount"]}, "outcomes": {"loans": ["Status"]}}
+    (folder / "policy.json").write_text(json.dumps(POLICY | terms))
     with running_cluster(folder / "run", folder / "data", rtt_ms=0, policy=folder / "policy.json") as cluster:
         yield larkspur.connect(cluster.folder)
         assert cluster.failed_audits() == {}
