@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -63,3 +64,14 @@ def write_policy(file: Path, **changes) -> Path:
 def left_join(loans: dict[str, pd.DataFrame], bureau: pd.DataFrame) -> pd.DataFrame:
     joined = pd.concat(loans.values()).merge(bureau, on="borrower", how="left")
     return joined.assign(found=joined.s0.notna().astype(float))
+
+
+@contextmanager
+def terms_of(cluster, lender: str, **changes):
+    file = cluster.folder / "nodes" / lender / "policy.json"
+    before = json.loads(file.read_text())
+    write_policy(file, **before | changes)
+    try:
+        yield
+    finally:
+        write_policy(file, **before)

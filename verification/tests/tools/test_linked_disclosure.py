@@ -1,8 +1,5 @@
 """What lawful jobs tell of one person of a linked dataset, and the partner's ordinary months. The tests share one cluster, and run in order."""
 
-import json
-from contextlib import contextmanager
-
 import larkspur
 import numpy as np
 import pandas as pd
@@ -13,7 +10,7 @@ from sklearn.linear_model import LogisticRegression, Ridge
 from sklearn.metrics import roc_auc_score
 
 from ...harness.cluster import eventually, running_cluster
-from .real_keys import EVERYONE, left_join, write, write_policy
+from .real_keys import EVERYONE, left_join, terms_of, write, write_policy
 
 PEOPLE = EVERYONE[:8000]
 KNOWN = PEOPLE[["borrower", "s0"]].assign(s1=PEOPLE.s1.mask(PEOPLE.index % 9 == 0), score=650 + 40 * PEOPLE.s2)[PEOPLE.known]
@@ -46,17 +43,6 @@ JOINED = left_join(LOANS, BUREAU)
 
 # It has the lenders' keys, so it needs no link.
 PHONES = JOINED[["key"]].assign(calls=JOINED.s0 + np.random.default_rng(6).normal(size=len(JOINED)))
-
-
-@contextmanager
-def _terms_of(cluster, lender: str, **changes):
-    file = cluster.folder / "nodes" / lender / "policy.json"
-    before = json.loads(file.read_text())
-    write_policy(file, **before | changes)
-    try:
-        yield
-    finally:
-        write_policy(file, **before)
 
 
 def _denial(client) -> str:
@@ -157,20 +143,20 @@ def test_no_job_has_one_lenders_range_alone(client):
 
 
 def test_a_lenders_least_lenders_and_datasets_bind_its_range(cluster, client):
-    with _terms_of(cluster, "north", least_lenders=1):
+    with terms_of(cluster, "north", least_lenders=1):
         eventually(lambda: not _denial(client.without("south")), 60, "the new terms")
         assert client.without("south").count("bureau") == len(LOANS["north"])
         assert "more lenders" in _denial(client.without("north"))
-    with _terms_of(cluster, "north", least_lenders=3):
+    with terms_of(cluster, "north", least_lenders=3):
         eventually(lambda: "more lenders" in _denial(client), 60, "the new terms")
-    with _terms_of(cluster, "north", datasets=[]):
+    with terms_of(cluster, "north", datasets=[]):
         eventually(lambda: "its own dataset" in _denial(client), 60, "the new terms")
     eventually(lambda: not _denial(client), 60, "the old terms")
 
 
 def test_a_lenders_analysts_bind_its_range_while_it_is_down_and_the_partner_restarts(cluster, client):
     other = larkspur.connect(cluster.folder, analyst="analyst-002")
-    with _terms_of(cluster, "north", analysts=["analyst-002"]):
+    with terms_of(cluster, "north", analysts=["analyst-002"]):
         eventually(lambda: "this analyst" in _denial(client), 60, "the new terms")
         cluster.kill("north")
         cluster.kill("credit")

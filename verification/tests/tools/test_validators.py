@@ -15,6 +15,7 @@ from ...harness.cluster import running_cluster
 from .credit import BAD, EXAMPLE
 from .engines import TABLE, queried
 from .ranking import assert_ranks
+from .real_keys import terms_of
 from .test_library import POLICY, in_jobs
 
 COLUMNS = ["Seniority", "Age", "Amount", "Price", "Time", "Expenses", "Records"]
@@ -31,15 +32,20 @@ def bad(rows):
 
 
 @pytest.fixture(scope="module")
-def client(tmp_path_factory, rows):
-    """The smallest lender has under 100 defaults, so a score has one bin."""
+def cluster(tmp_path_factory, rows):
+    """The smallest lender has under 100 defaults, so a fit keeps `Records` only because they are declared."""
     folder = tmp_path_factory.mktemp("validators")
     assert (EXAMPLE["deal"](rows[["Status", *COLUMNS]], "loans", folder / "data", [60, 33, 7]) == rows.lender).all()
     terms = {"segments": {}, "weights": {"loans": ["Amount"]}, "outcomes": {"loans": ["Status"]}}
     (folder / "policy.json").write_text(json.dumps(POLICY | terms))
     with running_cluster(folder / "run", folder / "data", rtt_ms=0, policy=folder / "policy.json") as cluster:
-        yield larkspur.connect(cluster.folder)
+        yield cluster
         assert cluster.failed_audits() == {}
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    return larkspur.connect(cluster.folder)
 
 
 @pytest.fixture(scope="module")
@@ -52,8 +58,9 @@ def model(client):
     return LogisticRegression(penalty=None, client=client).fit("loans", BAD, COLUMNS)
 
 
-def test_bounds_are_narrow_where_a_small_lender_allows_one_bin(model, rows, bad):
-    found = model.validate("loans", BAD)
+def test_bounds_are_narrow_where_a_small_lender_allows_one_bin(cluster, model, rows, bad):
+    with terms_of(cluster, "lender-03", outcomes={}):
+        found = model.validate("loans", BAD)
     assert len(found.calibration) == 1
     assert_ranks(found, bad, model.decision_function(rows))
     # Without blurring they are 0.057 and 0.087 wide. It adds up to 0.005, by each cluster's secret.
