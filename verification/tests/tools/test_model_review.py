@@ -222,7 +222,8 @@ def test_a_spline_has_its_knots_on_certified_edges(client, tmp_path):
     pieces = fitted.preprocess(LOANS).filter(like="spline(rate, 4)")
     knots = pieces.max().values[:-1]
     assert_array_equal(knots, pieces.min().values[1:])
-    assert_allclose([(LOANS.rate <= knot).mean() for knot in knots], [0.25, 0.5, 0.75], atol=0.05)
+    # The edge at the first quartile has too few defaults beside it, so that knot moves to a rounder one.
+    assert_allclose([(LOANS.rate <= knot).mean() for knot in knots], [0.2, 0.5, 0.75], atol=0.05)
     assert set(knots) <= set(client.histogram("loans", "rate", bins=1000).upper)
     fitted.save(tmp_path / "model.json")
     least, most = larkspur.load(tmp_path / "model.json", client).validate("loans", "bad").auc_bounds
