@@ -205,6 +205,23 @@ class SubtractedVersionsTest {
 
     @Test
     @KnownIssue(value = "X18: no cover is kept for an undeclared flag", symptom = ONE_BORROWER)
+    void norIfTheVersionBetweenBringsLateLoansOfItsOwn() throws IOException {
+        open("", "");
+        RowExpr amountOfTheLate = site.column("amount").zip(BinaryOp.MULTIPLY, site.column("late"));
+        double before = total(amountOfTheLate);
+        add(10_000, 11_000);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        double second = total(amountOfTheLate);
+        add(11_000, 12_000);
+        assertThat(site.publish(book)).contains("whole book: serving");
+        double between = total(amountOfTheLate) - second;
+        book.subMap(10_000L, 11_000L).forEach((key, row) -> row[LATE] = key == 10_000 ? 1 : 0);
+        site.publish(book);
+
+        assertThat(total(amountOfTheLate) - between - before).as(ONE_BORROWER).isNotEqualTo(book.get(10_000L)[AMOUNT]);
+    }
+
+    @Test
     void norDoTheyIfAnotherVersionLiesBetween() throws IOException {
         assertLoansHideNothingByBeingCuredLater("");
     }
