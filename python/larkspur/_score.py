@@ -14,6 +14,7 @@ from typing import Any, BinaryIO
 
 import numpy as np
 
+from ._coding import Stored
 from ._estimator import load
 from ._labels import Matrix
 from ._linear_model import LinearModel
@@ -28,6 +29,10 @@ def score(file: str, dataset: str, out: Path, pipe: BinaryIO) -> None:
         raise ValueError(f"{file} holds a {type(model).__name__}, which makes no prediction")
     if out.suffix.lower() == ".parquet":
         raise ValueError(f"the scores are written as CSV, so {out} is a wrong name for them")
+    if not hasattr(model, "datasets_read_") and getattr(model, "across_sites_", False):
+        # It was saved without them, and this site's dataset is one side of its join.
+        model.datasets_read_ = [dataset, str(model.provenance_["dataset"])]
+    model._require_not_beside(dataset)
     positions = _positions(list(model.feature_names_in_), dataset, [column["name"] for column in columns])
     with tempfile.NamedTemporaryFile("w", dir=out.parent, prefix=f".{out.name}.") as draft:
         _reply({"columns": list(positions.values())})
@@ -76,7 +81,7 @@ def _raw(column: Mapping[str, Any], cells: Matrix) -> Any:
         case "boolean":
             return np.array([None, False, True], dtype=object)[np.nan_to_num(cells + 1).astype(int)]
         case "date":
-            return np.datetime64(0, "us") + np.round(cells * 86_400e6).astype("timedelta64[us]")
+            return Stored(cells)
     return cells
 
 

@@ -158,7 +158,7 @@ def test_monitoring_equals_pandas_in_each_quarter(model):
 
 
 def test_a_predicted_rate_that_no_site_gives_has_a_reason():
-    found = monitoring._frame({Segment("March", None, 900): {"default_rate": 0.03, "estimated rate": np.nan}}, ["psi"])
+    found = monitoring._frame({Segment("March", None, None): {"default_rate": 0.03, "estimated rate": (np.nan, np.nan)}}, ["psi"])
     assert np.isnan(found.predicted_rate["March"]) and found.reason["March"].startswith("predicted_rate: ")
 
 
@@ -222,7 +222,8 @@ def test_a_spline_has_its_knots_on_certified_edges(client, tmp_path):
     pieces = fitted.preprocess(LOANS).filter(like="spline(rate, 4)")
     knots = pieces.max().values[:-1]
     assert_array_equal(knots, pieces.min().values[1:])
-    assert_allclose([(LOANS.rate <= knot).mean() for knot in knots], [0.25, 0.5, 0.75], atol=0.05)
+    # The edge at the first quartile has too few defaults beside it, so that knot moves to a rounder one.
+    assert_allclose([(LOANS.rate <= knot).mean() for knot in knots], [0.2, 0.5, 0.75], atol=0.05)
     assert set(knots) <= set(client.histogram("loans", "rate", bins=1000).upper)
     fitted.save(tmp_path / "model.json")
     least, most = larkspur.load(tmp_path / "model.json", client).validate("loans", "bad").auc_bounds
