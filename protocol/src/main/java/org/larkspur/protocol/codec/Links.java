@@ -36,8 +36,13 @@ final class Links {
                     boolean hasRange = hosting.holding(dataset)
                             .flatMap(holding -> holding.linkOf(lender))
                             .isPresent();
+                    // Its range is deleted, and the job must not go without it unasked.
+                    boolean hasWithdrawn = lending.namesAnyOf(Set.of(followed))
+                            && !lending.links().sharesWith(partner);
                     if (!lender.equals(partner)
-                            && (hasRange || lending.holding(followed).isPresent())) {
+                            && (hasRange
+                                    || hasWithdrawn
+                                    || lending.holding(followed).isPresent())) {
                         states.add(new LinkState(dataset, partner, lender, stageOf(dataset, partner, lender, sites)));
                     }
                 })));
