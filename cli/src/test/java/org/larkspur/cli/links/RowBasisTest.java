@@ -90,6 +90,23 @@ class RowBasisTest {
     }
 
     @Test
+    void aJobWaitsForThePartnerAndThenForTheLinkAfterAnErasure() throws Exception {
+        link(world.lender2);
+        world.kill(world.partner);
+        world.advance(20);
+        Future<Federation> first = world.opening(Simulation.FIRST, "waits", BUREAU);
+        DataVersion erased = world.lender1.store.erase(Map.of(LOANS, world.lender1.rows(1)));
+        world.restart(world.partner);
+        world.advance(20);
+        assertThatThrownBy(() -> world.finish(first)).isInstanceOf(PinnedVersionLost.class);
+
+        Future<Federation> next = world.opening(Simulation.FIRST, "starts-again", BUREAU);
+        world.advance(20);
+        link(world.lender1);
+        assertThat(rangesOf(world.finish(next))).containsEntry(world.lender1.id, erased);
+    }
+
+    @Test
     void itGivesUpOnALinkAsOnASilentSite() throws Exception {
         Future<Federation> job = world.opening(Simulation.FIRST, "waits", BUREAU);
         world.advance(125);
