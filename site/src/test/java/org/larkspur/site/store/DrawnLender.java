@@ -158,9 +158,7 @@ final class DrawnLender implements AutoCloseable {
     }
 
     void goBack() throws IOException {
-        List<Export> earlier = served.follows.stream()
-                .filter(old -> old.rows.keySet().stream().noneMatch(erased::contains))
-                .toList();
+        List<Export> earlier = List.copyOf(served.follows);
         if (!earlier.isEmpty()) {
             publish(earlier.get(earlier.size() - 1 - random.nextInt(Math.min(2, earlier.size()))), false);
         }
@@ -174,6 +172,8 @@ final class DrawnLender implements AutoCloseable {
         erased.add(key);
         pinned.clear();
         publish(export(book), true);
+        // The site now knows none of them, so none can be gone back to.
+        exports.values().forEach(old -> old.follows.clear());
     }
 
     void addCards(boolean erasesOne) throws IOException {
