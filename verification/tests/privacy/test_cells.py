@@ -12,7 +12,7 @@ import larkspur
 import numpy as np
 import pandas as pd
 import pytest
-from larkspur import Ridge, errors
+from larkspur import GLM, Ridge, errors
 
 from ...harness.cluster import running_cluster
 
@@ -45,7 +45,7 @@ def book(seed):
     return loans.astype(dict.fromkeys(["bad", *FLAGS], int)).set_axis(range(seed * ROWS, (seed + 1) * ROWS))
 
 
-BOOKS = {f"book{seed}": book(seed) for seed in SEEDS} | {"unlisted": book(0)}
+BOOKS = {f"book{seed}": book(seed) for seed in SEEDS} | {"unlisted": book(0), "weighed": book(9)}
 
 
 @pytest.fixture(scope="module")
@@ -55,7 +55,9 @@ def client(tmp_path_factory):
     for name, loans in BOOKS.items():
         loans.to_csv(folder / "data" / "north" / f"{name}.csv", index_label="key")
     policy = {"threshold": THRESHOLD, "analysts": ["*"], "datasets": ["*"], "scripts": ["library"], "masked_joins_with": []}
-    (folder / "policy.json").write_text(json.dumps(policy | {"derived": {f"book{seed}": PRODUCTS for seed in SEEDS}}))
+    declared = {"derived": {f"book{seed}": PRODUCTS for seed in SEEDS}, "weights": {"weighed": ["income"]}}
+    declared["outcomes"] = {"weighed": ["bad"]}
+    (folder / "policy.json").write_text(json.dumps(policy | declared))
     with running_cluster(folder / "run", folder / "data", rtt_ms=0, policy=folder / "policy.json") as cluster:
         yield larkspur.connect(cluster.folder)
 
@@ -125,6 +127,17 @@ ATTACKS = {
 @pytest.mark.parametrize("attack", ATTACKS)
 def test_a_known_attack_fails_though_the_owner_has_listed_its_products(client, attack):
     answered_without_a_leak(client, "book1", ATTACKS[attack])
+
+
+@pytest.mark.parametrize("column", ["age", "income"])
+def test_a_weight_is_not_summed_over_the_few_events_of_a_declared_outcome(client, column):
+    def terms(client, name):
+        model = GLM(family="gaussian", encoding="onehot", bins=100, client=client)
+        model.fit(name, "bad", [column], sample_weight="income")
+        features = [np.ones(ROWS), *model.preprocess(BOOKS[name]).to_numpy(float).T]
+        return [BOOKS[name].eval("bad * income").to_numpy() * each for each in features], []
+
+    answered_without_a_leak(client, "weighed", [terms])
 
 
 @pytest.mark.parametrize("formula", ["income * late", "bad * income", "fees * age", "arrears / income", "income / fees"])

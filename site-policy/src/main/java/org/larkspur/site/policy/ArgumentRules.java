@@ -80,6 +80,9 @@ final class ArgumentRules {
         boolean scoresAModel = signature.parameters().stream()
                 .anyMatch(own ->
                         own.type() == Parameter.Type.MODEL_OF && !own.terms().contains("prepare"));
+        // Under a weight, a fit sums that weight over the outcome's events.
+        boolean countsAnOutcome =
+                rules.label.stream().allMatch(rules.segments::isOutcome) && args.get("weight") == null;
         return new ProcedureShapes(
                 signature,
                 rules.columns,
@@ -87,7 +90,7 @@ final class ArgumentRules {
                 rules.cohort,
                 List.copyOf(rules.probes),
                 List.copyOf(rules.rarities),
-                new Screen.Roles(scoresAModel ? Set.of() : rules.label, rules.weights, scoresAModel),
+                new Screen.Roles(scoresAModel || countsAnOutcome ? Set.of() : rules.label, rules.weights, scoresAModel),
                 Optional.of(rules.splits).filter(_ -> ofTheLibrary),
                 ofTheLibrary
                         && Boolean.TRUE.equals(args.get("newest"))

@@ -38,6 +38,7 @@ public interface Screen {
     /**
      * What a procedure's arguments are for.
      *
+     * @param label its columns, unless its counts are exempt from the {@link CellRule}
      * @param weights and offsets, for which the owner has vouched
      * @param scoresAModel whether its coefficients come from an earlier fit, whose cells were judged then
      */

@@ -181,8 +181,15 @@ final class SumFactors {
         } else if (op instanceof RowOp.Choose) {
             return ofChoice(inputs, parts);
         } else if (op.isLogical() && all.isMixed) {
-            // The sum has only the rows on one side of a score, which are one of its sets.
-            return Value.NONE.mixed();
+            // A score's bands, and the rows that weigh something, are left to the summed sets. A weight's own bins are
+            // not.
+            return ofEdges(
+                            splitsBeneath(List.of(column)).stream()
+                                    .filter(split -> split instanceof Split.AtEdge(RowExpr value, double edge)
+                                            && edge != 0
+                                            && StoredColumn.of(value).isPresent()),
+                            false)
+                    .mixed();
         } else if (op.isLogical()) {
             boolean isFixed = joints.contains(column.step()) || (column.testsGaps() && !isProcedure);
             return isFixed ? Value.NONE : ofTest(column, columnsOf(all));
@@ -252,7 +259,7 @@ final class SumFactors {
     }
 
     private boolean isLabel(Set<StoredColumn> read) {
-        return roles.label().containsAll(read) && !read.stream().allMatch(site.segments()::isOutcome);
+        return roles.label().containsAll(read);
     }
 
     private boolean readDifferentColumns(List<Value> sides) {
