@@ -1,14 +1,19 @@
 package org.larkspur.masked;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
@@ -82,6 +87,28 @@ final class LinkingSite implements AutoCloseable {
 
     void publish(int[] people) throws IOException {
         store.publish(Map.of(dataset, rowsOf(people)));
+    }
+
+    void eraseAllBut(int[] people) throws IOException {
+        store.erase(Map.of(dataset, rowsOf(people)));
+    }
+
+    /** Not among the cells of tables, which are compressed. */
+    List<Path> filesWithTheHashOf(int person) throws IOException {
+        byte[] hash = ByteBuffer.allocate(Long.BYTES)
+                .putLong(BorrowerHash.ofKey(person).high())
+                .array();
+        List<Path> found = new ArrayList<>();
+        for (String disk : List.of("state", "marks")) {
+            try (Stream<Path> files = Files.walk(root.resolve(disk))) {
+                for (Path file : files.filter(Files::isRegularFile).toList()) {
+                    if (Files.readString(file, ISO_8859_1).contains(new String(hash, ISO_8859_1))) {
+                        found.add(file);
+                    }
+                }
+            }
+        }
+        return found;
     }
 
     Path logFolder() {

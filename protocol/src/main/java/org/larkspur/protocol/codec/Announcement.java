@@ -22,6 +22,7 @@ import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Freshness;
 import org.larkspur.algebra.catalog.Holding;
 import org.larkspur.algebra.catalog.KeyDigest;
+import org.larkspur.algebra.catalog.LinkState;
 import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.catalog.RowAlignment;
@@ -237,6 +238,11 @@ public record Announcement(
                                         announcement.holdings.stream().map(Holding::site))
                                 .collect(Collectors.toSet()))
                 .withCohortTerms(terms);
+    }
+
+    /** How far these sites are linked with each other. */
+    public static List<LinkState> linksAmong(Collection<Announcement> announcements) {
+        return Links.statesAmong(announcements);
     }
 
     /** The opt-ins among some sites' announcements. */
