@@ -120,7 +120,9 @@ def test_a_cross_validation_is_two_jobs_and_fits_what_each_fold_alone_would(clie
     assert_allclose(found.estimators[1].summary(), model.summary(), rtol=1e-7)
     for fitted in (model, found.estimators[1]):
         alone = fitted.validate("loans", "bad", where=f"{long} and fold(3, 7) == 2")
-        assert_allclose(found.folds.loc[2, ["rows", "auc", "log_loss"]], [alone.rows, alone.auc, alone.log_loss])
+        assert_allclose(found.folds.loc[2, ["rows", "log_loss"]], [alone.rows, alone.log_loss])
+        # A whole cohort's AUC takes more harmonics than a fold's, so the two may draw different blurs.
+        assert found.folds.auc[2] == pytest.approx(alone.auc, abs=0.002)
     assert found.pooled.log_loss == pytest.approx(np.average(found.folds.log_loss, weights=found.folds.rows), rel=1e-9)
 
 

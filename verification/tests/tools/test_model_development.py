@@ -153,19 +153,20 @@ def everyday_calls(client, scorecard):
 def test_a_logit_with_rare_pairs_of_levels_takes_few_round_trips_and_has_no_errors(client):
     before = {job.id for job in client.jobs()}
     model = LogisticRegression(penalty=None, merge_levels=True, client=client).fit("loans", "bad", COLUMNS)
-    assert sum(job.status().stats["round_trips"] for job in client.jobs() if job.id not in before) <= 20
+    assert model.repairs_, "which take two of the round trips"
+    assert sum(job.status().stats["round_trips"] for job in client.jobs() if job.id not in before) <= 20 + 2
     fit, summary = sm.Logit(LOANS.bad, model.preprocess(LOANS).assign(one=1)).fit(tol=1e-14, disp=False), model.summary()
     assert np.linalg.norm(summary.coefficient[:-1] - fit.params[:-1]) < 1e-9 * np.linalg.norm(fit.params[:-1])
     assert model.stderr_is_withheld_ and summary.std_error.isna().all()
 
 
 def test_no_linear_fit_gives_the_amounts_of_the_few_defaults_beyond_a_clamp(client):
-    with pytest.raises(errors.TooFewRows):
-        larkspur.Ridge(winsorize=0.02, client=client).fit("loans", "bad", ["amount"])
-    with pytest.raises(errors.TooFewRows):
-        larkspur.PCA(winsorize=0.02, client=client).fit("loans", columns=["amount", "bad"])
-    for model, label in (LogisticRegression(winsorize=0.02), "bad"), (larkspur.Ridge(winsorize=0.02), "rate"):
-        assert "clipped" in model.set_params(client=client).fit("loans", label, ["amount"]).transforms_["amount"]
+    ridge = larkspur.Ridge(winsorize=0.02, client=client).fit("loans", "bad", ["amount"])
+    logit = LogisticRegression(winsorize=0.02, client=client).fit("loans", "bad", ["amount"])
+    pca = larkspur.PCA(winsorize=0.02, client=client).fit("loans", columns=["amount", "bad"])
+    for model in ridge, logit, pca:
+        assert len(model.repairs_["amount"]) == 2 and "clipped" not in model.transforms_["amount"]
+    assert "clipped" in larkspur.Ridge(winsorize=0.02, client=client).fit("loans", "rate", ["amount"]).transforms_["amount"]
     assert larkspur.Ridge(client=client).fit("loans", "bad", ["amount"]).coef_.all()
 
 
