@@ -3,8 +3,10 @@ package org.larkspur.accuracy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.SafeRange;
+import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.language.Rounding;
 import org.larkspur.planner.Reply;
 
@@ -67,7 +69,7 @@ public record Total(Matrix sum, double[] magnitudes, Optional<Matrix> balances) 
      * @param likely what each cell would be if the signs of its terms were random, or zero where that is not known
      */
     public Total ofTermsThatMayRepeat(long rows, List<Matrix> likely) {
-        double factor = Math.max(1, Math.sqrt(rows / ROWS_WITHIN_THE_MARGIN));
+        double factor = timesLikely(rows);
         double[] sizes = magnitudes.clone();
         for (int cell = 0; cell < sizes.length; cell++) {
             if (hasCancelled(cell)) {
@@ -80,6 +82,31 @@ public record Total(Matrix sum, double[] magnitudes, Optional<Matrix> balances) 
             }
         }
         return new Total(sum, sizes, balances);
+    }
+
+    /** As {@link #ofTermsThatMayRepeat}, for each cell whose likely size the sites have told, however much of it is left. */
+    public Total ofToldTermsThatMayRepeat(long rows, List<Matrix> told) {
+        Matrix factor = Matrix.scalar(timesLikely(rows));
+        Total total = this;
+        for (Matrix likely : told) {
+            total = total.roundedAtLeastAt(Cellwise.zip(BinaryOp.MULTIPLY, likely, factor));
+        }
+        return total;
+    }
+
+    /** With no rounded cell's size under the one given. */
+    public Total roundedAtLeastAt(Matrix least) {
+        double[] sizes = magnitudes.clone();
+        for (int cell = 0; cell < sizes.length; cell++) {
+            if (sizes[cell] > 0 && least.values()[cell] > sizes[cell]) {
+                sizes[cell] = Math.min(least.values()[cell], Double.MAX_VALUE);
+            }
+        }
+        return new Total(sum, sizes, balances);
+    }
+
+    private static double timesLikely(long rows) {
+        return Math.max(1, Math.sqrt(rows / ROWS_WITHIN_THE_MARGIN));
     }
 
     boolean hasCancelled(int cell) {

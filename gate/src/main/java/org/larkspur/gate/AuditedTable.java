@@ -11,10 +11,14 @@ import org.larkspur.algebra.fragment.MomentTable;
 
 /** A table of moments, and what may leave of it. The whole table serves {@link KeptProduct}s, and never leaves the site. */
 public final class AuditedTable {
+    /** Each append rounds the cells once more. So many roundings stay within the accuracy check's margin, even if all go one way. */
+    private static final int MOST_ADDITIONS = 12;
+
     final MomentTable table;
     final WeightProfile weights;
     final BitSet faultyColumns;
     private final boolean inRange;
+    private final int additions;
     private final MomentSide side;
     private final MomentSide rightSide;
     private final Cleared release;
@@ -41,6 +45,7 @@ public final class AuditedTable {
         }
         beforeMove = moved.stream().mapToDouble(cell -> summed[cell]).toArray();
         weights = audit.sums().weights();
+        additions = audit.sums().additions();
         faultyColumns = audit.faultyColumns();
         int cols = table.cells().cols();
         inRange = table.isPlainlyInRange()
@@ -63,7 +68,13 @@ public final class AuditedTable {
                 side,
                 rightSide,
                 weights,
-                new Matrix(table.cells().rows(), table.cells().cols(), cells));
+                new Matrix(table.cells().rows(), table.cells().cols(), cells),
+                additions);
+    }
+
+    /** Whether the sums of appended rows may be added to its {@link #sums}. Otherwise all the rows must be summed again. */
+    public boolean takesMoreRows() {
+        return additions < MOST_ADDITIONS;
     }
 
     /** For a {@link KeptProduct} on one thread. It gives a row of the whole table, in an array that lasts until the next call. */

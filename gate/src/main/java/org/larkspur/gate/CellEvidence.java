@@ -33,15 +33,14 @@ public final class CellEvidence {
 
     /** Adds the first {@code count} terms, and returns their plain sum. */
     public double add(double[] terms, int count) {
-        double plain = weighAll(terms, count);
-        sum.add(plain);
-        return plain;
+        sum.addAll(terms, count);
+        return weighAll(terms, count);
     }
 
-    /** For a column's own cells, whose roundings may all lean one way. */
-    public void addCompensated(double[] terms, int count) {
-        double _ = weighAll(terms, count);
-        sum.addAll(terms, count);
+    /** Adds terms that are the rounded products of those factors. The sum is that of the exact ones. */
+    public void addProducts(double[] left, double[] right, double[] terms, int count) {
+        double _ = add(terms, count);
+        sum.addRests(left, right, terms, count);
     }
 
     private double weighAll(double[] terms, int count) {

@@ -87,6 +87,14 @@ public final class Certificate {
         return scale * stack.sums().mass(col) / Math.sqrt((double) stack.batches());
     }
 
+    /** The size at which the cell's sum was rounded, or zero if it has kept its digits. */
+    double roundedAt(int column) {
+        int col = columns.positions()[column];
+        return stack.isCompensated() || rows == 0 || col < 0 || constant(col)
+                ? 0
+                : Math.abs(columns.scales()[column]) * stack.sums().mass(col);
+    }
+
     private long contributing(int column, double margin) {
         int col = columns.positions()[column];
         double scale = columns.scales()[column];

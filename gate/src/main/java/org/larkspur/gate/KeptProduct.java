@@ -15,8 +15,8 @@ import org.larkspur.kernels.gram.Panel;
  * the gate judge it by its real terms on the table's {@link AuditSample}.
  *
  * <p>The value equals that of a pass up to rounding if the views are faithful, the table is in the safe range, and the
- * product is finite and does not cancel. Otherwise the site makes the pass. A single cell that has cancelled, in the table or in the
- * product, leaves with the size of its terms, as it does from a pass.
+ * product is finite and does not cancel. Otherwise the site makes the pass. A cell that is smaller than its terms, in the table or in the
+ * product, leaves with their size.
  */
 public final class KeptProduct {
     /** Beyond this much cancellation the table has fewer than eleven digits to give, and a pass does better. */
@@ -91,12 +91,11 @@ public final class KeptProduct {
         return SampleAudit.clear(new Matrix(left.cols(), factor.cols(), product), sizes, audits(forms, rules));
     }
 
-    /** The larger of what the product adds up, and what the table's cells are likely to have added up. */
+    /** The larger of what the product adds up, and the size at which the table's cells were rounded. */
     private double sizeOfTerms(ProductCoefficients form, int k) {
         double shift = left.shifts()[k];
-        return Math.max(
-                form.magnitudeWith(leftCols[k], shift),
-                form.size() * MomentSizes.ofColumn(whole.side(), leftCols[k], shift));
+        double likely = form.size() * MomentSizes.ofColumn(whole.side(), leftCols[k], shift);
+        return Math.max(form.magnitudeWith(leftCols[k], shift), likely * MomentSizes.leaning(whole.side()));
     }
 
     /** Whether too little is left of the product's terms, with each left column under this scale. */

@@ -7,7 +7,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.MomentTable;
 
 /**
- * Finds the released cells of a table that are far smaller than their terms make likely, and so have fewer digits than
+ * Finds the released cells of a table that are smaller than the size at which they were rounded, and so have fewer digits than
  * they show. What it tells of their columns is the exponent of a spread, on which the table's pivots depend already.
  */
 final class MomentSizes {
@@ -29,6 +29,8 @@ final class MomentSizes {
         double weight = cells.get(left.length - 1, right.length - 1);
         double[] leftExcess = overMeans(left, released.leftPivot(), i -> cells.get(i, right.length - 1) / weight);
         double[] rightExcess = overMeans(right, released.rightPivot(), j -> cells.get(left.length - 1, j) / weight);
+        // Under weights of one sign, a symmetric table's diagonal tells the size at which all its cells were rounded.
+        double leaning = sums.symmetric() && sums.weights().oneSigned() ? 0 : leaning(sums.left());
         boolean any = false;
         for (int i = 0; i < left.length; i++) {
             for (int j = 0; j < right.length; j++) {
@@ -38,7 +40,9 @@ final class MomentSizes {
                 boolean sizeIsHidden = i < left.length - 1
                         && j < right.length - 1
                         && Math.max(leftExcess[i], rightExcess[j]) > MOST_ABOVE_THE_MEAN;
-                if ((cell > 0 || cancelsToZero || sizeIsHidden) && cell < ReleaseGate.CANCELLED * left[i] * right[j]) {
+                double share =
+                        cell == Math.rint(cell) ? ReleaseGate.CANCELLED : Math.max(ReleaseGate.CANCELLED, leaning);
+                if ((cell > 0 || cancelsToZero || sizeIsHidden) && cell < share * left[i] * right[j]) {
                     told[i] = left[i];
                     told[left.length + j] = right[j];
                     any = true;
@@ -68,6 +72,11 @@ final class MomentSizes {
     static double ofColumn(MomentSide side, int col, double pivot) {
         double size = Math.sqrt(Math.abs(side.unsignedSquares(col, pivot)) / Math.sqrt((double) side.rows()));
         return size > 0 && Double.isFinite(size) ? Math.scalb(1.0, Math.getExponent(size * Math.sqrt(2))) : 0;
+    }
+
+    /** How many times its likely size a cell is taken to have been rounded at. */
+    static double leaning(MomentSide side) {
+        return Math.max(1, MomentTable.LEANING_SHARE * Math.sqrt((double) side.rows()));
     }
 
     /** The same for each column, and last for that of ones. */

@@ -6,8 +6,14 @@ import org.larkspur.algebra.Matrix;
 /**
  * A table of moments as a pass leaves it, before the gate has seen it. It is laid out as a {@link MomentTable}, but about
  * pivots that were taken from single rows. If it is symmetric, its two sides are one object.
+ *
+ * @param additions how often the sums of other rows have been added to the cells, which rounds them each time
  */
-public record MomentSums(MomentSide left, MomentSide right, WeightProfile weights, Matrix cells) {
+public record MomentSums(MomentSide left, MomentSide right, WeightProfile weights, Matrix cells, int additions) {
+    public MomentSums(MomentSide left, MomentSide right, WeightProfile weights, Matrix cells) {
+        this(left, right, weights, cells, 0);
+    }
+
     public boolean symmetric() {
         return left == right;
     }
@@ -24,7 +30,8 @@ public record MomentSums(MomentSide left, MomentSide right, WeightProfile weight
                 bothLeft,
                 symmetric() ? bothLeft : right.plus(other.right),
                 bothWeights,
-                new Matrix(cells.rows(), cells.cols(), both));
+                new Matrix(cells.rows(), cells.cols(), both),
+                additions + other.additions + 1);
     }
 
     /** The cell about other pivots. */

@@ -17,16 +17,19 @@ public final class Pivots {
     /** A mean within so many deviations of zero costs little more than one digit. */
     private static final double HARMLESS_DEVIATIONS = 4;
 
-    /** A guess this far from the mean has cost 2.4 digits, and is worth another pass. */
-    private static final double TOLERABLE_DEVIATIONS = 16;
+    /** A column's squares about the pivot of its pass may be so many times those that leave. The accuracy check's margin covers that. */
+    private static final double MOST_SQUARES_MOVED = 4;
+
+    /** Of a sample's median. A column that gets a fitted pivot has less than half this range between its quartiles. */
+    private static final double WIDEST_HUDDLE = 0.75;
 
     /** A little over one deviation always reaches an integer, if the column holds only integers. */
     private static final double ROUNDING_DEVIATIONS = 1.01;
 
-    /** A small sample's range is some three deviations, so this stays well within what is tolerable. */
+    /** A small sample's range is some three deviations. Beyond this a table is sure to be summed again. */
     private static final double SUITABLE_RANGES = 2.5;
 
-    /** A move multiplies the rounding of terms of one sign, and the margin of the accuracy check covers only so much. */
+    /** A move multiplies the rounding of terms of one sign. This is about what {@link #MOST_SQUARES_MOVED} allows. */
     private static final double LEAST_KEPT_OF_ONE_SIGN = 0x1p-3;
 
     private Pivots() {}
@@ -38,7 +41,7 @@ public final class Pivots {
             double[] values = sorted(sample, col);
             double median = values[values.length / 2];
             double spread = values[3 * values.length / 4] - values[values.length / 4];
-            if (isOneSigned(values) && Double.isFinite(median) && spread < Math.abs(median) / 4) {
+            if (isOneSigned(values) && Double.isFinite(median) && spread < WIDEST_HUDDLE * Math.abs(median)) {
                 pivots[col] = median;
             }
         }
@@ -63,13 +66,17 @@ public final class Pivots {
         return sorted[0] > 0 || sorted[sorted.length - 1] < 0;
     }
 
-    /** Whether some column was summed so far from its mean that digits were lost. */
+    /** Whether some column was rounded at a larger size than it has about its fitted pivot, which is all that the accuracy check sees. */
     public static boolean misplaced(MomentSide side) {
-        return IntStream.range(0, side.ones()).anyMatch(col -> misplaced(side, col));
+        double[] fitted = fitted(side);
+        return IntStream.range(0, side.ones()).anyMatch(col -> misplaced(side, col, fitted[col]));
     }
 
-    private static boolean misplaced(MomentSide side, int col) {
-        return hasMean(side, col) && Math.abs(side.offset(col)) > TOLERABLE_DEVIATIONS * deviation(side, col);
+    private static boolean misplaced(MomentSide side, int col, double fitted) {
+        double summed = side.pivots()[col];
+        return summed != fitted
+                && side.finite(col)
+                && side.unsignedSquares(col, summed) > MOST_SQUARES_MOVED * side.unsignedSquares(col, fitted);
     }
 
     /**
@@ -136,12 +143,10 @@ public final class Pivots {
             rightSizes = MomentSizes.ofColumns(sums.right(), right);
         }
 
-        /** A column with a pivot may lose as much as a tolerable guess would cost it. */
         boolean losesSquares(int col, double addedBefore) {
             double added = addedBefore + sums.addedByMove(col, left[col], col, right[col]);
-            double leastKept =
-                    left[col] == 0 ? LEAST_KEPT_OF_ONE_SIGN : 1 / (TOLERABLE_DEVIATIONS * TOLERABLE_DEVIATIONS);
-            return misplaced(sums.left(), col) || sums.about(col, left[col], col, right[col]) < leastKept * added;
+            return misplaced(sums.left(), col, left[col])
+                    || sums.about(col, left[col], col, right[col]) < LEAST_KEPT_OF_ONE_SIGN * added;
         }
 
         /** @param addedBefore however small it is, since what it leaves of an empty cell must not pass for a sum */

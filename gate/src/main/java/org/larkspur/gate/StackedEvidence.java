@@ -31,6 +31,7 @@ public final class StackedEvidence {
     private final Rules rules;
     private final PanelColumns columns;
     private final long batchLength;
+    private final boolean compensated;
     private final RunningSums sums;
     private final CellEvidence weights;
     private final double[] pairs;
@@ -44,8 +45,12 @@ public final class StackedEvidence {
     private long rows;
     private long batches;
 
-    /** @param expectedRows a guess at the cohort's size, on which only the tightness of the bounds depends */
-    public StackedEvidence(Rules rules, PanelColumns columns, long expectedRows) {
+    /**
+     * @param expectedRows a guess at the cohort's size, on which only the tightness of the bounds depends
+     * @param compensated whether the rows will be added so that nothing is lost to rounding
+     */
+    public StackedEvidence(Rules rules, PanelColumns columns, long expectedRows, boolean compensated) {
+        this.compensated = compensated;
         this.rules = rules;
         this.columns = columns;
         batchLength = Math.min(expectedRows / BATCHES_PER_PASS, LONGEST_BATCH);
@@ -72,8 +77,7 @@ public final class StackedEvidence {
         private final CellEvidence ownWeights = new CellEvidence(rules.threshold());
         private final long length = batchLength;
 
-        /** Null unless the rows are added with compensation. */
-        private double[] lost;
+        private final double[] lost = new double[compensated ? batch.length : 0];
 
         private boolean seeking = true;
         private long ownRows;
@@ -101,17 +105,21 @@ public final class StackedEvidence {
             batchRows += count;
         }
 
-        /** Adds a tile whose weights are all 1 to the {@link #batch}, and loses nothing to rounding. */
-        public void addCompensated(RowPanel panel, PanelRows tileRows, int firstCol, int endCol) {
-            lost = lost == null ? new double[batch.length] : lost;
-            CompensatedColumnSums.add(
-                    panel, tileRows, firstCol, endCol, columns.split().coarse(), batch, lost);
+        /** Where a compensated sum must add what its {@link #batch} has lost. */
+        public double[] lost() {
+            return lost;
+        }
+
+        /** Adds a tile to the {@link #batch} of a compensated sum. */
+        public void addCompensated(RowPanel panel, PanelRows tileRows, double[] tileWeights, int firstCol, int endCol) {
+            new CompensatedColumnSums(columns.split().coarse(), batch, lost)
+                    .add(panel, tileRows, tileWeights, firstCol, endCol);
         }
 
         /** Call it once, after the last tile. Partial sums finish one after another. */
         public void finish() {
             closeBatch();
-            if (lost != null) {
+            if (compensated) {
                 synchronized (StackedEvidence.this) {
                     sums.restore(lost);
                 }
@@ -121,7 +129,7 @@ public final class StackedEvidence {
         }
 
         private void closeBatch() {
-            columns.split().takeRestsOff(batch, batchWeight);
+            columns.split().takeRestsOff(batch, batchWeight, lost);
             synchronized (StackedEvidence.this) {
                 sums.closeBatch(batch, batchWeight, ownWeights.mass());
                 batches += batchRows > 0 ? 1 : 0;
@@ -171,6 +179,10 @@ public final class StackedEvidence {
 
     public CellEvidence weights() {
         return weights;
+    }
+
+    boolean isCompensated() {
+        return compensated;
     }
 
     PanelColumns columns() {

@@ -12,12 +12,18 @@ import org.larkspur.algebra.SafeRange;
  * <p>Pivots lie near the means of those columns whose mean dwarfs their spread, so that centring loses no digits, and
  * are zero for the others. A cell that the gate withholds is NaN.
  *
- * @param sizes present if some cell may be far smaller than its terms make likely. It has a number for each row of the
+ * @param sizes present if some cell may have been rounded at more than its own size. It has a number for each row of the
  *     cells and then for each column, and a cell's likely size is the product of its two. A site's are powers of two, or
  *     zero for rows and columns in which nothing has cancelled.
  */
 public record MomentTable(Matrix leftPivot, Matrix rightPivot, Matrix cells, Optional<Matrix> sizes)
         implements Partial {
+    /**
+     * A cell is taken to have been rounded at no less than this share of the product of its columns' norms. The roundings of
+     * terms that have only a few values lean one way, and so do not shrink with a sum that cancels ({@code journal/9000}).
+     */
+    public static final double LEANING_SHARE = 0x1p-3;
+
     public static final double SMALLEST_CELL = Math.pow(SafeRange.SMALLEST, 3);
     private static final double LARGEST_CELL = Math.pow(SafeRange.LARGEST, 3);
 

@@ -30,7 +30,10 @@ final class Combine {
         return switch (partials.fragment()) {
             case Fragment.Sums _ ->
                 new Combined.Summed(partials.cellSum().total().ofPlainSums());
-            case Fragment.Cross _, Fragment.KeptGramProduct _ -> product(partials, rows);
+            case Fragment.Cross _ -> product(partials, rows);
+            // The sizes that the sites tell of it allow for terms that repeat.
+            case Fragment.KeptGramProduct _ ->
+                new Combined.Summed(partials.cellSum().total().ofProducts());
             case Fragment.LogisticPath _, Fragment.Curvature _ ->
                 new Combined.Exact(new Reply.Value(partials.cellSum().total().sum()));
             case Fragment.Extremes extremes ->
@@ -45,7 +48,9 @@ final class Combine {
     private static Combined product(Partials partials, long rows) {
         CellSum cells = partials.cellSum();
         Total sum = cells.total();
-        Total repeated = sum.ofTermsThatMayRepeat(rows, cells.likelySizes(rows)).ofProducts();
+        Total repeated = sum.ofTermsThatMayRepeat(rows, cells.likelySizes(rows))
+                .ofToldTermsThatMayRepeat(rows, cells.cancelled())
+                .ofProducts();
         Total varied = sum.ofProducts();
         return Arrays.equals(repeated.magnitudes(), varied.magnitudes()) || !mayBeAGradient(partials.fragment())
                 ? new Combined.Summed(repeated)
@@ -79,8 +84,7 @@ final class Combine {
     private static boolean mayBeAGradient(Fragment product) {
         int[] visits = {0};
         List<RowExpr> steps = RowExpr.inputsFirst(product.operands(), _ -> ++visits[0] > STEPS_OF_A_SHORT_RECIPE);
-        return product instanceof Fragment.KeptGramProduct
-                || visits[0] > STEPS_OF_A_SHORT_RECIPE
+        return visits[0] > STEPS_OF_A_SHORT_RECIPE
                 || steps.stream().anyMatch(step -> step.op().unperturbed() instanceof RowOp.Product);
     }
 }

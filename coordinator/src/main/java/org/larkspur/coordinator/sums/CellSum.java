@@ -79,7 +79,8 @@ public final class CellSum implements Answer.StandIn {
                 : List.of(LikelySizes.over(grams.values(), (sum, site) -> sum + site * perRow));
     }
 
-    private List<Matrix> cancelled() {
+    /** The sizes that the sites have told, added up. Empty if none has told any. */
+    public synchronized List<Matrix> cancelled() {
         return cancelled == null ? List.of() : List.of(Matrix.row(cancelled.rounded()));
     }
 }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.DoubleBinaryOperator;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.MomentTable;
 
 /** What each cell of one site's unweighted X'X would be if the signs of its terms were random. The diagonal tells. */
 record LikelySizes(Matrix norms, double perRow) {
@@ -11,6 +12,15 @@ record LikelySizes(Matrix norms, double perRow) {
         double[] norms = new double[gram.rows()];
         Arrays.setAll(norms, i -> Double.isFinite(gram.get(i, i)) ? Math.sqrt(Math.abs(gram.get(i, i))) : 0);
         return new LikelySizes(Matrix.row(norms), 1 / Math.sqrt(Math.max(1, rows)));
+    }
+
+    /** The size at which the sites have rounded each cell of their tables together, whatever is left of it. */
+    static Matrix ofLeaningTerms(Collection<LikelySizes> sites) {
+        return over(
+                sites.stream()
+                        .map(site -> new LikelySizes(site.norms, MomentTable.LEANING_SHARE))
+                        .toList(),
+                Double::sum);
     }
 
     static Matrix over(Collection<LikelySizes> sites, DoubleBinaryOperator merge) {

@@ -114,6 +114,7 @@ public final class TableSum implements Answer.StandIn {
         if (symmetric && heaviest.weight() == Math.rint(heaviest.weight())) {
             likely.add(LikelySizes.over(diagonals, Math::max));
         }
+        int firstTold = likely.size();
         if (margins.values().stream().anyMatch(site -> site.sizes().isPresent())) {
             double[] told = new double[rows * cols];
             margins.values().forEach(site -> site.addToldSizes(told));
@@ -129,7 +130,11 @@ public final class TableSum implements Answer.StandIn {
         Total total = cells.total(likely);
         // A diagonal tells the sizes of balanced columns by itself.
         Total told = symmetric ? new Total(total.sum(), total.magnitudes()) : total.withAllBalances();
+        Total repeated = told.ofTermsThatMayRepeat(datasetRows, likely)
+                .ofToldTermsThatMayRepeat(datasetRows, likely.subList(firstTold, likely.size()));
         return new Combined.Tabled(
-                heaviest.leftPivot(), heaviest.rightPivot(), told.ofTermsThatMayRepeat(datasetRows, likely));
+                heaviest.leftPivot(),
+                heaviest.rightPivot(),
+                symmetric ? repeated.roundedAtLeastAt(LikelySizes.ofLeaningTerms(diagonals)) : repeated);
     }
 }

@@ -36,6 +36,21 @@ public final class CompensatedSum {
         }
     }
 
+    /** Adds what the first {@code count} products have lost in being rounded. */
+    public void addRests(double[] left, double[] right, double[] products, int count) {
+        DoubleVector rests = DoubleVector.zero(SPECIES);
+        int i = 0;
+        for (; i < SPECIES.loopBound(count); i += SPECIES.length()) {
+            DoubleVector product = DoubleVector.fromArray(SPECIES, products, i);
+            rests = rests.add(DoubleVector.fromArray(SPECIES, left, i)
+                    .fma(DoubleVector.fromArray(SPECIES, right, i), product.neg()));
+        }
+        carry += rests.reduceLanes(VectorOperators.ADD);
+        for (; i < count; i++) {
+            carry += Math.fma(left[i], right[i], -products[i]);
+        }
+    }
+
     /** What they lack goes into the carry. */
     private double[] sumsOfLanes(double[] terms, int count) {
         DoubleVector sums = DoubleVector.zero(SPECIES);

@@ -55,8 +55,13 @@ public final class GramCorrection {
     static void multiplyPlainly(CellChanges changes, double[] rows, double[] sums) {
         for (int cell = 0; cell < sums.length; cell++) {
             double sum = 0;
-            for (int i = changes.starts[cell / STRIP_WIDTH]; i < changes.starts[cell / STRIP_WIDTH + 1]; i++) {
-                sum = Math.fma(changes.values[i], rows[changes.offsets[i] + cell % STRIP_WIDTH], sum);
+            int end = changes.starts[cell / STRIP_WIDTH + 1];
+            for (int top = changes.starts[cell / STRIP_WIDTH]; top < end; top += GramKernel.RUN) {
+                double run = 0;
+                for (int i = top; i < Math.min(end, top + GramKernel.RUN); i++) {
+                    run = Math.fma(changes.values[i], rows[changes.offsets[i] + cell % STRIP_WIDTH], run);
+                }
+                sum += run;
             }
             sums[cell] += sum;
         }
@@ -66,13 +71,20 @@ public final class GramCorrection {
             int[] offsets, double[] values, int from, int to, double[] rows, double[] sums, int at) {
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector s0 = zero, s1 = zero, s2 = zero, s3 = zero;
-        for (int i = from; i < to; i++) {
-            DoubleVector value = DoubleVector.broadcast(SPECIES, values[i]);
-            int row = offsets[i];
-            s0 = value.fma(DoubleVector.fromArray(SPECIES, rows, row), s0);
-            s1 = value.fma(DoubleVector.fromArray(SPECIES, rows, row + LANES), s1);
-            s2 = value.fma(DoubleVector.fromArray(SPECIES, rows, row + 2 * LANES), s2);
-            s3 = value.fma(DoubleVector.fromArray(SPECIES, rows, row + 3 * LANES), s3);
+        for (int top = from; top < to; top += GramKernel.RUN) {
+            DoubleVector r0 = zero, r1 = zero, r2 = zero, r3 = zero;
+            for (int i = top, end = Math.min(to, top + GramKernel.RUN); i < end; i++) {
+                DoubleVector value = DoubleVector.broadcast(SPECIES, values[i]);
+                int row = offsets[i];
+                r0 = value.fma(DoubleVector.fromArray(SPECIES, rows, row), r0);
+                r1 = value.fma(DoubleVector.fromArray(SPECIES, rows, row + LANES), r1);
+                r2 = value.fma(DoubleVector.fromArray(SPECIES, rows, row + 2 * LANES), r2);
+                r3 = value.fma(DoubleVector.fromArray(SPECIES, rows, row + 3 * LANES), r3);
+            }
+            s0 = s0.add(r0);
+            s1 = s1.add(r1);
+            s2 = s2.add(r2);
+            s3 = s3.add(r3);
         }
         s0.add(DoubleVector.fromArray(SPECIES, sums, at)).intoArray(sums, at);
         s1.add(DoubleVector.fromArray(SPECIES, sums, at + LANES)).intoArray(sums, at + LANES);

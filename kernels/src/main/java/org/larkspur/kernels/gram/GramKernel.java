@@ -12,6 +12,12 @@ import jdk.incubator.vector.DoubleVector;
 
 /** {@code sums += t(left) %*% right}, for two panels of the same rows. */
 final class GramKernel {
+    /**
+     * The rows that are added plainly. Equal terms are all rounded the same way, so a whole panel of them would be off by dozens of
+     * last places, and runs of this length by about two ({@code journal/9000}).
+     */
+    static final int RUN = 16;
+
     private GramKernel() {}
 
     static void add(GramShape shape, Panel left, Panel right, double[] sums) {
@@ -47,8 +53,12 @@ final class GramKernel {
             for (int i = 0; i < height; i++) {
                 for (int j = across; j < across + BLOCK_WIDTH; j++) {
                     double sum = 0;
-                    for (int row = 0; row < left.rows(); row++) {
-                        sum = Math.fma(narrow.get(row, i), wide.get(row, j), sum);
+                    for (int top = 0; top < left.rows(); top += RUN) {
+                        double run = 0;
+                        for (int row = top; row < Math.min(left.rows(), top + RUN); row++) {
+                            run = Math.fma(narrow.get(row, i), wide.get(row, j), run);
+                        }
+                        sum += run;
                     }
                     sums[at++] += sum;
                 }
@@ -61,27 +71,46 @@ final class GramKernel {
         DoubleVector zero = DoubleVector.zero(SPECIES);
         DoubleVector s00 = zero, s01 = zero, s02 = zero, s10 = zero, s11 = zero, s12 = zero;
         DoubleVector s20 = zero, s21 = zero, s22 = zero, s30 = zero, s31 = zero, s32 = zero;
-        for (int k = 0; k < length; k += STRIP_WIDTH) {
-            DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, across + k);
-            DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, across + k + LANES);
-            DoubleVector a0 = DoubleVector.broadcast(SPECIES, a[down + k]);
-            s00 = a0.fma(b0, s00);
-            s01 = a0.fma(b1, s01);
-            DoubleVector a1 = DoubleVector.broadcast(SPECIES, a[down + k + 1]);
-            s10 = a1.fma(b0, s10);
-            s11 = a1.fma(b1, s11);
-            DoubleVector a2 = DoubleVector.broadcast(SPECIES, a[down + k + 2]);
-            s20 = a2.fma(b0, s20);
-            s21 = a2.fma(b1, s21);
-            DoubleVector a3 = DoubleVector.broadcast(SPECIES, a[down + k + 3]);
-            s30 = a3.fma(b0, s30);
-            s31 = a3.fma(b1, s31);
+        for (int top = 0; top < length; top += RUN * STRIP_WIDTH) {
+            int end = Math.min(length, top + RUN * STRIP_WIDTH);
+            DoubleVector r00 = zero, r01 = zero, r02 = zero, r10 = zero, r11 = zero, r12 = zero;
+            DoubleVector r20 = zero, r21 = zero, r22 = zero, r30 = zero, r31 = zero, r32 = zero;
+            for (int k = top; k < end; k += STRIP_WIDTH) {
+                DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, across + k);
+                DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, across + k + LANES);
+                DoubleVector a0 = DoubleVector.broadcast(SPECIES, a[down + k]);
+                r00 = a0.fma(b0, r00);
+                r01 = a0.fma(b1, r01);
+                DoubleVector a1 = DoubleVector.broadcast(SPECIES, a[down + k + 1]);
+                r10 = a1.fma(b0, r10);
+                r11 = a1.fma(b1, r11);
+                DoubleVector a2 = DoubleVector.broadcast(SPECIES, a[down + k + 2]);
+                r20 = a2.fma(b0, r20);
+                r21 = a2.fma(b1, r21);
+                DoubleVector a3 = DoubleVector.broadcast(SPECIES, a[down + k + 3]);
+                r30 = a3.fma(b0, r30);
+                r31 = a3.fma(b1, r31);
+                if (VECTORS == 3) {
+                    DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, across + k + 2 * LANES);
+                    r02 = a0.fma(b2, r02);
+                    r12 = a1.fma(b2, r12);
+                    r22 = a2.fma(b2, r22);
+                    r32 = a3.fma(b2, r32);
+                }
+            }
+            s00 = s00.add(r00);
+            s01 = s01.add(r01);
+            s10 = s10.add(r10);
+            s11 = s11.add(r11);
+            s20 = s20.add(r20);
+            s21 = s21.add(r21);
+            s30 = s30.add(r30);
+            s31 = s31.add(r31);
             if (VECTORS == 3) {
-                DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, across + k + 2 * LANES);
-                s02 = a0.fma(b2, s02);
-                s12 = a1.fma(b2, s12);
-                s22 = a2.fma(b2, s22);
-                s32 = a3.fma(b2, s32);
+                s02 = s02.add(r02);
+                s12 = s12.add(r12);
+                s22 = s22.add(r22);
+                s32 = s32.add(r32);
             }
         }
         // Written out, because a vector passed to a call that is not inlined is boxed in every turn of the loop above.

@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * A table of cross products that several threads add to. A panel is summed in registers, a few panels in a
  * thread's {@link Share}, and the shares here with their rounding errors carried along. No plain sum is longer than a
- * panel, so the error does not grow with the rows.
+ * {@link GramKernel#RUN}, so the error does not grow with the rows.
  */
 public final class GramSum {
     /** Where small rows follow large ones, each panel that is added plainly may lose half a last place, all the same way. */

@@ -251,6 +251,7 @@ public final class ColumnPreparer {
         DoubleVector least = DoubleVector.broadcast(SPECIES, Double.POSITIVE_INFINITY);
         DoubleVector greatest = DoubleVector.broadcast(SPECIES, Double.NEGATIVE_INFINITY);
         DoubleVector sum = zero;
+        DoubleVector lost = zero;
         DoubleVector missing = zero;
         DoubleVector zeros = zero;
         DoubleVector faint = zero;
@@ -270,7 +271,11 @@ public final class ColumnPreparer {
             x = x.blend(fill, x.reinterpretAsLongs().eq(GAP_BITS).cast(SPECIES))
                     .sub(shift)
                     .mul(scale);
-            sum = x.fma(DoubleVector.broadcast(SPECIES, weights[i]), sum);
+            DoubleVector weight = DoubleVector.broadcast(SPECIES, weights[i]);
+            DoubleVector after = x.fma(weight, sum);
+            DoubleVector given = sum.sub(after);
+            lost = lost.add(sum.sub(after.add(given)).add(x.fma(weight, given)));
+            sum = after;
             least = least.blend(x, x.lt(least));
             greatest = greatest.blend(x, greatest.lt(x));
             missing = x.blend(missing, x.eq(x));
@@ -279,6 +284,7 @@ public final class ColumnPreparer {
         }
         int place = places[vector];
         sum.intoArray(out.sums, place);
+        lost.intoArray(out.lost, place);
         least.add(missing).intoArray(out.ranges.least, place);
         greatest.add(missing).intoArray(out.ranges.greatest, place);
         zeros.intoArray(out.ranges.zeros, place);

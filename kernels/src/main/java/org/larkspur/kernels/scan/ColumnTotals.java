@@ -1,12 +1,18 @@
 package org.larkspur.kernels.scan;
 
+import org.larkspur.kernels.dense.CompensatedSum;
+
 /** Each column's weighted sum and its range, on one tile. A {@link ColumnPreparer} finds both without storing a cell. */
 public final class ColumnTotals {
     final double[] sums;
+    /** What rounding has taken from the sums. */
+    final double[] lost;
+
     final ColumnRanges ranges;
 
     public ColumnTotals(int cols) {
         sums = new double[Lanes.padded(cols)];
+        lost = new double[sums.length];
         ranges = new ColumnRanges(cols);
     }
 
@@ -15,9 +21,11 @@ public final class ColumnTotals {
     }
 
     /** Adds the sums to a batch's, and takes the columns from {@code end} on for zeros. */
-    public void addTo(double[] batch, int end, int rows) {
+    public void addTo(double[] batch, double[] lostOfBatch, int end, int rows) {
         for (int col = 0; col < end; col++) {
-            batch[col] += sums[col];
+            double after = batch[col] + sums[col];
+            lostOfBatch[col] += lost[col] + CompensatedSum.lost(batch[col], sums[col], after);
+            batch[col] = after;
         }
         for (int col = end; col < sums.length; col++) {
             ranges.least[col] = 0;

@@ -1,12 +1,15 @@
 package org.larkspur.kernels.scan;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.larkspur.algebra.UnaryOp;
+import org.larkspur.algebra.rows.ColumnCurve;
 import org.larkspur.algebra.rows.Perturbation;
+import org.larkspur.algebra.rows.PreparedColumn;
 import org.openjdk.jmh.annotations.*;
 
 /** The scan's kernels and their scalar twins, on one tile of 400 columns. */
@@ -33,6 +36,11 @@ public class ScanKernelBenchmark {
     private final RunningSums running =
             new RunningSums(new double[RowPanel.strideFor(COLS)], new double[RowPanel.strideFor(COLS)]);
     private final ColumnRanges ranges = new ColumnRanges(COLS);
+    private final ColumnPreparer preparer = new ColumnPreparer(
+            IntStream.range(0, COLS).toArray(),
+            Collections.nCopies(COLS, new PreparedColumn(ColumnCurve.ONE, 0.1, 0.9, 0, 0.5, 3)),
+            0);
+    private final ColumnTotals totals = new ColumnTotals(COLS);
     private final RowNoise noise = new RowNoise();
     private final Magnitudes magnitudes = new Magnitudes();
 
@@ -77,6 +85,16 @@ public class ScanKernelBenchmark {
             vectors.push(scores[j], weights[j], sums[j], 0, COLS);
         }
         ShiftedProducts.accumulate(panel, vectors);
+    }
+
+    @Benchmark
+    public void compensatedProduct() {
+        new CompensatedColumnSums(weights[0], sums[0], sums[1]).add(panel, all, scores[0], 0, COLS);
+    }
+
+    @Benchmark
+    public void preparedProduct() {
+        preparer.total(panel, rows, ROWS, scores[0], totals);
     }
 
     @Benchmark

@@ -303,6 +303,7 @@ public final class MomentService {
         Key then = new Key(earlier.version(), now.fragment(), now.rules(), now.owner());
         return tables.ready(then)
                 .flatMap(KeptTable::whole)
+                .filter(AuditedTable::takesMoreRows)
                 .map(table -> new TableBuilder.Beginning(
                         table, evidence.ready(then).orElse(TableEvidence.NONE), earlier.rows()));
     }

@@ -149,11 +149,11 @@ final class ExactSum implements Summation {
                     left = wideColumns.on(tile, cells[i] / width);
                 }
                 if (plain) {
-                    evidence.ofCells[i].addCompensated(left, count);
+                    evidence.ofCells[i].add(left, count);
                 } else {
-                    VectorFunctions.zip(
-                            BinaryOp.MULTIPLY, left, narrowColumns.on(tile, cells[i] % width), terms, count);
-                    evidence.ofCells[i].add(terms, count);
+                    double[] right = narrowColumns.on(tile, cells[i] % width);
+                    VectorFunctions.zip(BinaryOp.MULTIPLY, left, right, terms, count);
+                    evidence.ofCells[i].addProducts(left, right, terms, count);
                 }
             }
             for (int col = 0; col < evidence.ofColumns.length; col++) {

@@ -130,13 +130,13 @@ final class PreparedTable implements PanelSource {
     }
 
     /** Adds a tile's rows under their weights to a batch, by place. They are not squared, and the constants count as zeros. */
-    void addWeighted(Tile tile, double[] weights, ColumnTotals totals, double[] batch) {
+    void addWeighted(Tile tile, double[] weights, ColumnTotals totals, double[] batch, double[] lost) {
         PreparedLayout layout = layout();
         for (int run = 0; run < layout.runs().size(); run++) {
             RowPanel curves = tile.curves(curves().get(run));
             layout.runs().get(run).preparer().total(curves, tile.panelRows().list(), tile.count(), weights, totals);
         }
-        totals.addTo(batch, layout.firstConstant(), tile.count());
+        totals.addTo(batch, lost, layout.firstConstant(), tile.count());
     }
 
     /** The cells of a column that is no constant, by their row in the panel, until other curves are asked for. */

@@ -30,6 +30,9 @@ final class StackedSum implements Summation {
     /** Exact evidence takes a kilobyte a cell at the usual threshold, and more at a higher one. */
     private static final long MOST_EXACT_BYTES_AT_ONCE = 9L << 20;
 
+    /** So few columns take less time with compensation than their weights took to compute. */
+    private static final int FEW_COLUMNS = 32;
+
     private final Rules rules;
     private final transient ScanStatistics statistics;
     private final WideSide wide;
@@ -43,6 +46,9 @@ final class StackedSum implements Summation {
 
     /** Whether the narrow side is one column such as a label. A gradient's has had the wide side written to a panel already. */
     private final boolean needsNoPanel;
+
+    /** All sums keep their digits but a wide gradient's, which a fit asks for in each iteration. Those state their loss. */
+    private final boolean compensated;
 
     private StackedEvidence[] totals;
 
@@ -65,9 +71,9 @@ final class StackedSum implements Summation {
                 request.attempt(), cohort, wideCols(), narrow.cols(), layout.released());
         watched = statistics.watched(product);
         this.survey = survey;
-        needsNoPanel = narrow.cols() == 1
-                && !narrow.isOne()
-                && RowExpr.inputsFirst(narrow.roots()).stream().allMatch(RowExpr::isRepeatable);
+        boolean restsOnAScore = !RowExpr.inputsFirst(narrow.roots()).stream().allMatch(RowExpr::isRepeatable);
+        needsNoPanel = narrow.cols() == 1 && !narrow.isOne() && !restsOnAScore;
+        compensated = !restsOnAScore || wideCols() <= FEW_COLUMNS;
         gathersSide = survey.claim();
         expectedRows = survey.knownRows().orElse(cohort.rows() / SMALL_COHORT);
     }
@@ -114,10 +120,10 @@ final class StackedSum implements Summation {
     public long bytesPerAccumulator() {
         long stride = wide.columns().shifts().length;
         long copied = wide instanceof WideSide.Copied ? stride * Tile.ROWS : 0;
-        long ranges = gathersSide || needsNoPanel ? (SideEvidence.BYTES_OF_A_RANGE + Double.BYTES) * stride : 0;
+        long ranges = gathersSide || needsNoPanel ? (SideEvidence.BYTES_OF_A_RANGE + 2 * Double.BYTES) * stride : 0;
         long vectors = narrow instanceof Operand.Computed ? Tile.ROWS : 2L * Tile.ROWS;
         return ranges
-                + (copied + (narrow.isOne() ? stride : 0) + (stride + vectors) * narrow.cols()) * Double.BYTES
+                + (copied + ((compensated ? 2 : 1) * stride + vectors) * narrow.cols()) * Double.BYTES
                 + CellEvidence.mostBytes(rules) * narrow.cols();
     }
 
@@ -197,7 +203,7 @@ final class StackedSum implements Summation {
         if (totals == null) {
 
             totals = new StackedEvidence[narrow.cols()];
-            Arrays.setAll(totals, _ -> new StackedEvidence(rules, wide.columns(), expectedRows));
+            Arrays.setAll(totals, _ -> new StackedEvidence(rules, wide.columns(), expectedRows, compensated));
         }
     }
 
@@ -262,9 +268,9 @@ final class StackedSum implements Summation {
                     }
                     partial.expect(own, tile.count());
                 });
-                if (narrow.isOne()) {
-                    schedule.add(tile ->
-                            partial.addCompensated(tile.panel(view), tile.panelRows(), view.firstCol(), view.endCol()));
+                if (compensated) {
+                    schedule.add(tile -> partial.addCompensated(
+                            tile.panel(view), tile.panelRows(), own, view.firstCol(), view.endCol()));
                 } else {
                     schedule.accumulate(view, own, batches[k]);
                 }
@@ -277,7 +283,7 @@ final class StackedSum implements Summation {
                 totals[0].pair(tile.panel(table), tile.panelRows(), weights[0]);
             }
             partials[0].expect(weights[0], tile.count());
-            table.addWeighted(tile, weights[0], ofTile, batches[0]);
+            table.addWeighted(tile, weights[0], ofTile, batches[0], partials[0].lost());
             if (seen != null) {
                 seen.add(col -> table.column(tile, col), tile.panelRows().list(), tile.count(), ofTile.ranges());
             }
@@ -293,10 +299,11 @@ final class StackedSum implements Summation {
                     totals[k].pair(panel, rows, weights[k]);
                 }
                 partials[k].expect(weights[k], rows.count());
+                if (compensated) {
+                    partials[k].addCompensated(panel, rows, weights[k], 0, panel.cols());
+                }
             }
-            if (narrow.isOne()) {
-                partials[0].addCompensated(panel, rows, 0, panel.cols());
-            } else {
+            if (!compensated) {
                 ColumnProducts.accumulate(panel, VectorStack.of(rows, weights, batches, panel.cols()));
             }
         }
