@@ -5,6 +5,7 @@ from functools import reduce
 import numpy as np
 
 _DEAR_TO_SHUFFLE = 60_000  # cells. Larger factors are only cut in parts.
+_LONGEST_PLAIN_SUM = 256
 
 
 class Double:
@@ -46,7 +47,9 @@ class Extended(Double):
     type = np.longdouble
 
     def product(self, left, right):
-        return left @ right
+        # Equal terms all round one way, and a plain sum of many would use up the further bits.
+        parts = range(0, max(len(right), 1), _LONGEST_PLAIN_SUM)
+        return reduce(np.add, (left[:, at : at + _LONGEST_PLAIN_SUM] @ right[at : at + _LONGEST_PLAIN_SUM] for at in parts))
 
     def solve(self, matrix, sides):
         solution = super().solve(matrix, sides).astype(self.type)

@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from ..harness.data import key_of, write_csv, write_split
-from . import aging
+from . import aging, repeats
 
 # Columns of the table `codes`, from 1. The first three count from 1, and the others are 0 or 1.
 SEGMENT, GRADE, REGION, IN_SEGMENT, COIN, RARE = range(1, 7)
@@ -20,6 +20,9 @@ AT_PARTNER = "partner_"
 # Books from this number on are skewed and sorted, have rows that are appended, and have a table of text.
 AGED = 1_000_000
 TEXT = "words"
+# Books from this number on have more rows, some of them appended, and these tables of columns with few values.
+REPEATING = 2_000_000
+POSTINGS, RATES = "postings", "rates"
 
 _SENTINELS = (-1.0, -999.0, -9999.0, 99999999.0, -1e30, 9.99e307, 0.0)
 _SCALES = (1e-320, 1e-307, 1e-200, 1e-162, 1e-155, 1e-30, 1e-8, 1e8, 1e30, 1e150, 1e155, 1e200, 1e303)
@@ -81,7 +84,7 @@ class Book:
         sizes = 2 * random.integers(350, 800, 4 if random.random() < 0.3 else 3)
         # A large lender's rows span several blocks, and its passes are dear enough to change the plan.
         sizes[random.integers(len(sizes))] *= random.choice([1, 1, 1, 2, 5, 12])
-        sizes *= 2 if number >= AGED else 1
+        sizes *= repeats.BLOCK // 2 if number >= REPEATING else 2 if number >= AGED else 1
         self.sizes = {f"lender-{index + 1}": int(size) for index, size in enumerate(sizes)}
         self.lender = np.repeat(np.arange(len(sizes)), sizes)
         self.rows = len(self.lender)
@@ -93,7 +96,9 @@ class Book:
             }
             self.tables |= self._model()
             self.tables["uneven"] = self._uneven()
-            if number >= AGED:
+            if number >= REPEATING:
+                self._repeat()
+            elif number >= AGED:
                 self._age()
 
     def dataset(self, table: str) -> str:
@@ -109,6 +114,15 @@ class Book:
         order = aging.sorted_order(by, self.lender, self.appended)
         self.tables = {name: values[order] for name, values in self.tables.items()}
         self.tables |= {name: aging.rescaled(random, self.tables[name], self.appended) for name in MIXED[1::2]}
+
+    def _repeat(self) -> None:
+        random, codes, labels = self._random, self.tables["codes"], self.tables["labels"]
+        postings = repeats.postings(random, self.lender)
+        rates, labels[:, REAL - 1] = repeats.rates(random, codes[:, IN_SEGMENT - 1] == 1)
+        order = repeats.order(random, np.column_stack([postings[:, [0, 1, 3]], rates[:, :4]]), self.lender)
+        tables = {"codes": codes, "labels": labels, POSTINGS: postings, RATES: rates}
+        self.tables = {name: values[order] for name, values in tables.items()}
+        self.appended = aging.last_rows(random, self.lender)
 
     def _codes(self) -> np.ndarray:
         random, rows = self._random, self.rows

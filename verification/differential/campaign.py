@@ -22,6 +22,7 @@ from .descents import random_descent, random_textbook_descent
 from .designs import random_design
 from .feedback import random_feedback
 from .joins import random_join
+from .ledgers import random_ledger
 from .loops import random_loop
 from .portfolios import random_portfolio
 from .scripts import random_script
@@ -33,6 +34,7 @@ from .verdict import Kind, Reference, Verdict, judge, judge_proven
 FAMILIES = {
     "scripts": (random_script, 200),
     "portfolios": (random_portfolio, 200),
+    "ledgers": (random_ledger, 100),
     "joins": (random_join, 100),
     "loops": (random_loop, 25),
     "ties": (random_tie, 50),
@@ -42,6 +44,7 @@ FAMILIES = {
     "textbook": (random_textbook_descent, 200),
 }
 DESCENTS = ("descents", "textbook")
+FIRST_BOOKS = {"portfolios": books.AGED, "ledgers": books.REPEATING}
 BOOKS_PER_CLUSTER = 25
 FINDINGS = (Kind.WRONG, Kind.BROKEN, Kind.NEEDLESS)
 # bin/test gives each task a folder of its own.
@@ -161,7 +164,7 @@ def script_of(family: str, seed: int) -> str:
 
 
 def book_of(family: str, seed: int) -> books.Book:
-    return books.book(seed // FAMILIES[family][1] + books.AGED * (family == "portfolios"))
+    return books.book(seed // FAMILIES[family][1] + FIRST_BOOKS.get(family, 0))
 
 
 def trials(engine: Engine, family: str, seeds: range, shrinks=0) -> Iterator[Trial]:
@@ -173,6 +176,7 @@ def trials(engine: Engine, family: str, seeds: range, shrinks=0) -> Iterator[Tri
         tables = ["codes", "labels", *books.FEATURES, *[books.TEXT] * (family == "portfolios")]
         tables += books.MIXED if family in ("scripts", "portfolios", "joins", "designs", *DESCENTS) else ()
         tables += [books.AT_PARTNER + table for table in tables if family == "joins"]
+        tables = ["codes", "labels", books.POSTINGS, books.RATES] if family == "ledgers" else tables
         with engine.serving({book.dataset(table) for book in used for table in tables}) as session:
             with multiprocessing.get_context("fork").Pool(
                 engine.at_once, signal.signal, (signal.SIGTERM, signal.SIG_DFL)

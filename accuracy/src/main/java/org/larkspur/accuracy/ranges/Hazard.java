@@ -1,5 +1,6 @@
 package org.larkspur.accuracy.ranges;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +50,15 @@ enum Hazard {
     /** Whether the recipe gives a rounded value to a jump, whatever else it does. */
     static boolean jumps(RangeCheck check) {
         return ofEachStep(check).anyMatch(hazard -> hazard == JUMP);
+    }
+
+    /** Whether rounded values have given a cell that is not finite. Even sums and products jump there, and in all runs alike. */
+    static boolean mayHaveOverflowed(RangeCheck check, Matrix answer) {
+        if (Arrays.stream(answer.values()).allMatch(Double::isFinite)) {
+            return false;
+        }
+        boolean[] rounded = check.rounded();
+        return check.roots().stream().anyMatch(root -> rounded[root]);
     }
 
     private static Stream<Hazard> ofEachStep(RangeCheck check) {

@@ -175,7 +175,10 @@ public final class MeasuredRanges implements RangeObserver {
         Optional<RangeCheck> check = recipe.filter(
                 found -> !late || nearPole || (!settled && (Hazard.jumps(found) || Turns.hasFewDigitsIn(found))));
         Hazard mildestChecked = !place.restsOnLoop() || turns.isRefuted()
-                ? Hazard.SMOOTH
+                ? (recipe.filter(found -> Hazard.mayHaveOverflowed(found, answer))
+                                .isPresent()
+                        ? Hazard.NONE
+                        : Hazard.SMOOTH)
                 : nearPole || (turns.isFirst() && wanted.size() < FEW_CHECKS) ? Hazard.CURVE : Hazard.CLAMP;
         boolean trusted = recipe.isEmpty()
                 ? mayLeaveToTheRuns(aggregate, place, late ? Hazard.JUMP : mildestChecked)

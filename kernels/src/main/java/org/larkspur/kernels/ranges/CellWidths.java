@@ -14,6 +14,9 @@ public final class CellWidths {
     /** Whole terms whose sizes add up to less at each of a thousand sites have one sum in every order. */
     private static final double LARGEST_WHOLE = 0x1p43;
 
+    /** No sum of smaller terms overflows. */
+    private static final double LARGEST_SAFE_TERM = 0x1p960;
+
     private static final RangedMatrix ONE = RangedMatrix.exact(Matrix.scalar(1));
 
     /** For extremes 1 or -1, by which they all become maxima. Zero for sums. */
@@ -110,7 +113,11 @@ public final class CellWidths {
                 double rightValue = right.value().values()[y + j];
                 double rightReach = endsOf(right).get(y + j).radiusAbout(rightValue);
                 double reach = reachOf(leftValue, leftReach, rightValue, rightReach);
-                upper[cell] += Double.isNaN(reach) ? Double.POSITIVE_INFINITY : reach;
+                // An overflow is a jump, which another engine may not take if a factor is only rounding.
+                boolean jumps = Math.abs(leftValue * rightValue) > LARGEST_SAFE_TERM
+                        && (left.full().get(x + i).isNoise()
+                                || right.full().get(y + j).isNoise());
+                upper[cell] += jumps || Double.isNaN(reach) ? Double.POSITIVE_INFINITY : reach;
                 if (sums.length > 0) {
                     addToSum(cell, leftValue * rightValue);
                 }
@@ -153,7 +160,7 @@ public final class CellWidths {
         for (int col = 0; col < side.cols(); col++) {
             Range range = endsOf(side).get(from + col);
             lost[col % lost.length] |= range.isNaN();
-            open |= range.isOpen();
+            open |= range.isOpen() || side.full().get(from + col).isNoise();
         }
         return open;
     }

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Lineage;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.SafeRange;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.approval.CanonicalText;
 import org.larkspur.algebra.fragment.Fragment;
@@ -237,14 +238,15 @@ public final class RangedRecipe {
         return leaves.stream().filter(at -> radii[at] == null).map(nodes::get).toList();
     }
 
-    /** Whether these {@link #roots} have no kink and no NaN in an operand, and no filter that is undecided. */
+    /** Whether these {@link #roots} have no kink, no NaN and nothing that might overflow in an operand, and no filter that is undecided. */
     public boolean hasNoKink(RangedMatrix[] found) {
         int operands = check.fragment().operands().size();
         for (int root = 0; root < found.length; root++) {
             for (int cell = 0; found[root] != null && cell < found[root].size(); cell++) {
                 Range full = found[root].full().get(cell);
                 if (root < operands
-                        ? full.isNaN() || found[root].kink().get(cell).isOpen()
+                        ? !(full.size() <= SafeRange.LARGEST)
+                                || found[root].kink().get(cell).isOpen()
                         : full.holds(0)) {
                     return false;
                 }

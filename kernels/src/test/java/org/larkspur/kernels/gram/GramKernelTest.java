@@ -57,6 +57,25 @@ class GramKernelTest {
     }
 
     @Test
+    void equalTermsAreAFewLastPlacesOffAtMost() {
+        for (int cents = 1; cents < 2000; cents++) {
+            Panel panel = new Panel(1);
+            double[] row = new double[Panel.widthFor(1)];
+            row[0] = cents / 100.0;
+            while (!panel.isFull()) {
+                panel.add(row, new double[row.length], 1);
+            }
+            GramShape shape = new GramShape(1, 1, true);
+            double[] sums = new double[shape.length()];
+
+            GramKernel.add(shape, panel, panel, sums);
+
+            double exact = Panel.ROWS * (row[0] * row[0]);
+            assertThat(sums[0]).isCloseTo(exact, within(6 * Math.ulp(exact)));
+        }
+    }
+
+    @Test
     void theErrorDoesNotGrowWithTheRows() {
         Panel panel = randomPanel(1, Panel.ROWS);
         BigDecimal once = BigDecimal.ZERO;

@@ -89,8 +89,9 @@ class CancelledCellsTest {
                     .cancelled()
                     .orElseThrow()
                     .get(0, 0);
+            double leaning = inAPass * MomentTable.LEANING_SHARE * Math.sqrt(ROWS);
             assertThat(((Cells) site.answer(product)).cancelled()).hasValueSatisfying(sizes -> {
-                assertThat(sizes.get(0, 0)).isBetween(inAPass / 16, inAPass * 16);
+                assertThat(sizes.get(0, 0)).isBetween(leaning / 16, leaning * 16);
                 assertThat(sizes.get(1, 0)).isZero();
             });
         }
