@@ -30,7 +30,9 @@ final class MomentSizes {
         double[] leftExcess = overMeans(left, released.leftPivot(), i -> cells.get(i, right.length - 1) / weight);
         double[] rightExcess = overMeans(right, released.rightPivot(), j -> cells.get(left.length - 1, j) / weight);
         // Under weights of one sign, a symmetric table's diagonal tells the size at which all its cells were rounded.
-        double leaning = sums.symmetric() && sums.weights().oneSigned() ? 0 : leaning(sums.left());
+        double leaning = sums.symmetric() && sums.weights().oneSigned()
+                ? 0
+                : leaning(sums.left().rows());
         boolean any = false;
         for (int i = 0; i < left.length; i++) {
             for (int j = 0; j < right.length; j++) {
@@ -75,8 +77,8 @@ final class MomentSizes {
     }
 
     /** How many times its likely size a cell is taken to have been rounded at. */
-    static double leaning(MomentSide side) {
-        return Math.max(1, MomentTable.LEANING_SHARE * Math.sqrt((double) side.rows()));
+    static double leaning(long rows) {
+        return Math.max(1, MomentTable.LEANING_SHARE * Math.sqrt((double) rows));
     }
 
     /** The same for each column, and last for that of ones. */

@@ -2,9 +2,12 @@ package org.larkspur.coordinator.sums;
 
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.DoubleBinaryOperator;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
+import org.larkspur.algebra.rows.RowExpr;
 
 /** What each cell of one site's unweighted X'X would be if the signs of its terms were random. The diagonal tells. */
 record LikelySizes(Matrix norms, double perRow) {
@@ -15,12 +18,16 @@ record LikelySizes(Matrix norms, double perRow) {
     }
 
     /** The size at which the sites have rounded each cell of their tables together, whatever is left of it. */
-    static Matrix ofLeaningTerms(Collection<LikelySizes> sites) {
+    static Matrix ofLeaningTerms(Collection<LikelySizes> sites, double share) {
         return over(
-                sites.stream()
-                        .map(site -> new LikelySizes(site.norms, MomentTable.LEANING_SHARE))
-                        .toList(),
-                Double::sum);
+                sites.stream().map(site -> new LikelySizes(site.norms, share)).toList(), Double::sum);
+    }
+
+    /** Weights that rest on a score differ between the perturbed runs, so the sites round each anew, and the runs show part of it. */
+    static double leaningShareOf(Fragment.Moments table) {
+        boolean rerounded =
+                RowExpr.inputsFirst(List.of(table.weight())).stream().anyMatch(step -> !step.isRepeatable());
+        return MomentTable.LEANING_SHARE / (rerounded ? 2 : 1);
     }
 
     static Matrix over(Collection<LikelySizes> sites, DoubleBinaryOperator merge) {

@@ -32,6 +32,7 @@ public final class TableSum implements Answer.StandIn {
     private final int rows;
     private final int cols;
     private final boolean symmetric;
+    private final double leaningShare;
     private final Map<SiteId, Object> digests = new ConcurrentHashMap<>();
     private final SortedMap<SiteId, TableMargins> margins = new TreeMap<>();
     private final List<LikelySizes> diagonals = new ArrayList<>();
@@ -45,6 +46,7 @@ public final class TableSum implements Answer.StandIn {
         rows = moments.resultRows();
         cols = moments.resultCols();
         symmetric = moments.symmetric();
+        leaningShare = LikelySizes.leaningShareOf(moments);
     }
 
     /** The doubles that it holds for so many sites, at most. */
@@ -135,6 +137,6 @@ public final class TableSum implements Answer.StandIn {
         return new Combined.Tabled(
                 heaviest.leftPivot(),
                 heaviest.rightPivot(),
-                symmetric ? repeated.roundedAtLeastAt(LikelySizes.ofLeaningTerms(diagonals)) : repeated);
+                symmetric ? repeated.roundedAtLeastAt(LikelySizes.ofLeaningTerms(diagonals, leaningShare)) : repeated);
     }
 }

@@ -3,6 +3,8 @@ package org.larkspur.coordinator.driver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.ErrorCode;
@@ -25,6 +27,25 @@ class LeaningCellsTest {
         Scripts scripts = withFee(13.1, unit);
 
         assertThat(scripts.run(GAP).get(0, 0) / scripts.pooled(GAP).get(0, 0)).isBetween(1 - 1e-10, 1 + 1e-10);
+    }
+
+    /** Each lender's debits and credits leave a 7,000th of their amounts. A site's roundings may add up to three last places of those. */
+    @Test
+    void aCellOfATableIsTakenToBeRoundedAtTheSizeOfItsColumns() throws InterruptedException {
+        Matrix postings = table(
+                2,
+                (row, col) -> col == 1
+                        ? 1 - row % 2 * 2
+                        : row % 4 == 0 ? 25.4801 : row % 4 == 1 ? 29.3 : row % 4 == 2 ? 10.61 : 6.78);
+        Scripts scripts =
+                new Scripts(new MemoryConsortium().atLenders("X", postings), "X = read('X'); G = t(X) %*% X\n");
+
+        JobResult result = scripts.result("B = G[1, 2]", new RunOptions(1e-9, Map.of("gram", "centre")));
+
+        double mass = MemoryConsortium.ROWS * 18.04;
+        assertThat(result.outputs().getFirst().estimatedError()
+                        * result.outputs().getFirst().value().get(0, 0))
+                .isGreaterThan(3 * Math.ulp(1.0) * mass);
     }
 
     private static Scripts withFee(double fee, double unit) {

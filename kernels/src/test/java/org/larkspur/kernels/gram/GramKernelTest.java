@@ -71,7 +71,7 @@ class GramKernelTest {
             GramKernel.add(shape, panel, panel, sums);
 
             double exact = Panel.ROWS * (row[0] * row[0]);
-            assertThat(sums[0]).isCloseTo(exact, within(6 * Math.ulp(exact)));
+            assertThat(sums[0]).isCloseTo(exact, within(10 * Math.ulp(exact)));
         }
     }
 

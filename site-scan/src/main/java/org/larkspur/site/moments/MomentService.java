@@ -150,9 +150,10 @@ public final class MomentService {
     }
 
     private Verdict inPass(Request request, Fragment.KeptGramProduct product) {
-        return plain.evaluate(request, product.cohort(), List.of(product.asCross()))
+        Verdict cross = plain.evaluate(request, product.cohort(), List.of(product.asCross()))
                 .join()
                 .getFirst();
+        return KeptProduct.ofPass(cross, request.rows(product.cohort().base()));
     }
 
     private Optional<Verdict> fromTable(Request request, Fragment.KeptGramProduct product) {

@@ -68,7 +68,8 @@ class RepeatedTermsTest {
 
             Cells net = (Cells) site.answer(new Fragment.Cross(ALL, site.x(), score));
 
-            assertCovers(net, site);
+            // The coordinator allows for terms that repeat, from the rows.
+            assertCovers(net, Math.sqrt(ROWS) / 16, site);
         }
     }
 
@@ -79,7 +80,7 @@ class RepeatedTermsTest {
 
             Cells net = (Cells) site.answer(new Fragment.KeptGramProduct(ALL, site.x(), site.x(), RowExpr.ONE, factor));
 
-            assertCovers(net, site);
+            assertCovers(net, 1, site);
         }
     }
 
@@ -167,10 +168,10 @@ class RepeatedTermsTest {
                 ROWS, COLS, (row, col) -> col > 0 ? amount.applyAsDouble(row) : row < ROWS / 2 ? 1 : -1);
     }
 
-    private static void assertCovers(Cells net, MomentSite site) {
+    private static void assertCovers(Cells net, double factor, MomentSite site) {
         Matrix rows = site.rows(site.x());
         double exact = exactProduct(rows, 1, 0, rows, 0, 0);
-        double size = net.cancelled().map(sizes -> sizes.get(1, 0)).orElse(exact);
+        double size = net.cancelled().map(sizes -> factor * sizes.get(1, 0)).orElse(exact);
         assertThat(net.values().get(1, 0)).isCloseTo(exact, within(30 * Math.ulp(1.0) * size));
     }
 
