@@ -138,9 +138,8 @@ public final class CellEvidence {
         return undefined + positiveInfinities + negativeInfinities == 0;
     }
 
-    /** How large the sum would be if its terms' signs were random. Its rounding errors are in proportion to that. */
-    double likelySize() {
-        return contributing == 0 ? 0 : mass / Math.sqrt((double) contributing);
+    Terms.Sizes sizes() {
+        return new Terms.Sizes(contributing == 0 ? 0 : mass / Math.sqrt((double) contributing), mass, 0);
     }
 
     double sum() {

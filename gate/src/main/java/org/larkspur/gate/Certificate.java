@@ -77,22 +77,17 @@ public final class Certificate {
         return scale * stack.sums().sum(col);
     }
 
-    /** As {@link CellEvidence#likelySize}, with each batch's sum for a term. */
-    double likelySize(int column) {
+    /** Its likely size is taken with each batch's sum for a term. */
+    Terms.Sizes sizes(int column) {
         int col = columns.positions()[column];
         double scale = Math.abs(columns.scales()[column]);
         if (rows == 0 || col < 0) {
-            return scale * weights.likelySize();
+            return weights.sizes().times(scale);
         }
-        return scale * stack.sums().mass(col) / Math.sqrt((double) stack.batches());
-    }
-
-    /** The size at which the cell's sum was rounded, or zero if it has kept its digits. */
-    double roundedAt(int column) {
-        int col = columns.positions()[column];
-        return stack.isCompensated() || rows == 0 || col < 0 || constant(col)
-                ? 0
-                : Math.abs(columns.scales()[column]) * stack.sums().mass(col);
+        double ofBatches = stack.sums().mass(col);
+        double addedPlainly = stack.isCompensated() || constant(col) ? 0 : ofBatches;
+        return new Terms.Sizes(ofBatches / Math.sqrt((double) stack.batches()), stack.mass(col), addedPlainly)
+                .times(scale);
     }
 
     private long contributing(int column, double margin) {

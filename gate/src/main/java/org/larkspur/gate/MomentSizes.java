@@ -42,8 +42,7 @@ final class MomentSizes {
                 boolean sizeIsHidden = i < left.length - 1
                         && j < right.length - 1
                         && Math.max(leftExcess[i], rightExcess[j]) > MOST_ABOVE_THE_MEAN;
-                double share =
-                        cell == Math.rint(cell) ? ReleaseGate.CANCELLED : Math.max(ReleaseGate.CANCELLED, leaning);
+                double share = cell == Math.rint(cell) ? Terms.CANCELLED : Math.max(Terms.CANCELLED, leaning);
                 if ((cell > 0 || cancelsToZero || sizeIsHidden) && cell < share * left[i] * right[j]) {
                     told[i] = left[i];
                     told[left.length + j] = right[j];

@@ -155,7 +155,7 @@ public final class Pivots {
             double kept = Math.abs(sums.about(i, left[i], j, right[j]));
             return (left[i] == 0 && right[j] == 0 && sums.oneSigned(i, j))
                     ? kept < LEAST_KEPT_OF_ONE_SIGN * added
-                    : kept < ReleaseGate.CANCELLED * (added > leftSizes[i] * rightSizes[j] ? added : addedBefore);
+                    : kept < Terms.CANCELLED * (added > leftSizes[i] * rightSizes[j] ? added : addedBefore);
         }
     }
 

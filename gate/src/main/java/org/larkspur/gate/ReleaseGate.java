@@ -12,13 +12,8 @@ import org.larkspur.algebra.fragment.Refusal;
  * every cell has both and no rule was broken.
  */
 public final class ReleaseGate {
-    /** A sum this far under its likely size has lost five digits in other engines, which happens by chance to one in 80,000. */
-    static final double CANCELLED = 0x1p-16;
-
-    /** The accuracy check takes a sum to have been rounded at its own size. One that keeps less of its terms must tell of them. */
-    private static final double LEAST_KEPT_UNTOLD = 0.5;
-
     private final Rules rules;
+    private final Terms terms;
     private final int rows;
     private final int cols;
     private final double[] values;
@@ -29,6 +24,11 @@ public final class ReleaseGate {
 
     /** @param filters what rule 5 says of the cohort, and of the filters inside the operands */
     public ReleaseGate(Rules rules, int rows, int cols, Optional<Refusal> filters) {
+        this(rules, rows, cols, filters, Terms.EXACT);
+    }
+
+    public ReleaseGate(Rules rules, int rows, int cols, Optional<Refusal> filters, Terms terms) {
+        this.terms = terms;
         this.rules = rules;
         this.rows = rows;
         this.cols = cols;
@@ -53,7 +53,7 @@ public final class ReleaseGate {
         refuse(rules.judge(evidence));
         admit(cell, factor * evidence.sum(), evidence.contributing());
         if (evidence.finite()) {
-            noteCancellation(cell, factor * evidence.likelySize(), 0);
+            noteCancellation(cell, evidence.sizes().times(factor));
         }
     }
 
@@ -67,7 +67,7 @@ public final class ReleaseGate {
         long contributing = certificate.contributing(column);
         if (contributing != Certificate.IN_DOUBT) {
             admit(cell, factor * certificate.value(column), contributing);
-            noteCancellation(cell, factor * certificate.likelySize(column), factor * certificate.roundedAt(column));
+            noteCancellation(cell, certificate.sizes(column).times(factor));
         }
         return contributing != Certificate.IN_DOUBT;
     }
@@ -115,24 +115,16 @@ public final class ReleaseGate {
     }
 
     /** The sum of the terms' magnitudes passes rules 3 and 4 whenever their sum does, and only its exponent is told. */
-    private void noteCancellation(int cell, double likelySize, double roundedAt) {
-        double size = sizeToTell(values[cell], likelySize, roundedAt);
+    private void noteCancellation(int cell, Terms.Sizes sizes) {
+        double size = terms.sizeToTell(values[cell], sizes);
         if (size > 0) {
             cancelled = cancelled == null ? new double[values.length] : cancelled;
             cancelled[cell] = size;
         }
     }
 
-    /**
-     * A power of two, or zero unless the value's terms have cancelled or overflowed.
-     *
-     * @param roundedAt the magnitudes that were added up plainly, or zero if the sum has kept its digits
-     */
-    static double sizeToTell(double value, double likelySize, double roundedAt) {
-        return Math.abs(value) < Math.max(CANCELLED * likelySize, LEAST_KEPT_UNTOLD * roundedAt)
-                        || Double.isInfinite(likelySize)
-                ? Math.scalb(1.0, Math.getExponent(likelySize))
-                : 0;
+    Terms terms() {
+        return terms;
     }
 
     void refuse(Optional<Refusal> reason) {

@@ -97,7 +97,9 @@ final class SampleAudit {
                 .mapToLong(audit -> audit.rules.rules().threshold())
                 .min();
         double[] told = new double[sizes.length];
-        Arrays.setAll(told, cell -> ReleaseGate.sizeToTell(product.values()[cell], sizes[cell], sizes[cell]));
+        Arrays.setAll(
+                told,
+                cell -> Terms.EXACT.sizeToTell(product.values()[cell], new Terms.Sizes(sizes[cell], 0, sizes[cell])));
         Optional<Matrix> cancelled =
                 Optional.of(new Matrix(product.rows(), product.cols(), told)).filter(any -> !any.isZero());
         return Optional.of(new Cleared(new Cells(product, cancelled), minRows));

@@ -1,6 +1,6 @@
 package org.larkspur.gate;
 
-import org.larkspur.kernels.dense.CompensatedSum;
+import org.larkspur.kernels.scan.CompensatedColumnSums;
 
 /**
  * Each shift as a coarse part that is taken off every cell, and a tiny rest that is taken off each batch's sum. A flag less
@@ -24,17 +24,16 @@ public record SplitShifts(double[] coarse, double[] rests) {
         return new SplitShifts(coarse, rests);
     }
 
-    /**
-     * @param weight the sum of the batch's weights
-     * @param lost is given what the subtraction loses, unless it is empty
-     */
-    void takeRestsOff(double[] batch, double weight, double[] lost) {
-        for (int col = 0; col < lost.length; col++) {
-            double rest = -rests[col] * weight;
-            lost[col] += CompensatedSum.lost(batch[col], rest, batch[col] + rest);
-        }
+    /** @param weight the sum of the batch's weights */
+    void takeRestsOff(double[] batch, double weight) {
         for (int col = 0; col < rests.length; col++) {
             batch[col] -= rests[col] * weight;
+        }
+    }
+
+    void takeRestsOff(CompensatedColumnSums batch, double weight) {
+        for (int col = 0; col < rests.length; col++) {
+            batch.add(col, -rests[col] * weight);
         }
     }
 }

@@ -35,6 +35,7 @@ public final class StackedEvidence {
     private final RunningSums sums;
     private final CellEvidence weights;
     private final double[] pairs;
+    private final double[] masses;
     private final MagnitudeSums sample;
 
     /** Null if no column is shifted. */
@@ -57,14 +58,15 @@ public final class StackedEvidence {
         sums = new RunningSums(columns.shifts(), columns.rawShifts());
         weights = new CellEvidence(rules.threshold());
         pairs = new double[columns.shifts().length];
+        masses = new double[pairs.length];
         sample = new MagnitudeSums(columns.shifts());
         rawSample =
                 Arrays.equals(columns.shifts(), columns.rawShifts()) ? null : new MagnitudeSums(columns.rawShifts());
     }
 
-    /** The most heap that one takes: eight arrays as long as a row of the panel, and four more for shifted columns. */
+    /** The most heap that one takes: nine arrays as long as a row of the panel, and four more for shifted columns. */
     public static long mostBytes(Rules rules, PanelColumns columns) {
-        long arrays = Arrays.equals(columns.shifts(), columns.rawShifts()) ? 8 : 12;
+        long arrays = Arrays.equals(columns.shifts(), columns.rawShifts()) ? 9 : 13;
         return arrays * columns.shifts().length * Double.BYTES + CellEvidence.mostBytes(rules);
     }
 
@@ -77,7 +79,8 @@ public final class StackedEvidence {
         private final CellEvidence ownWeights = new CellEvidence(rules.threshold());
         private final long length = batchLength;
 
-        private final double[] lost = new double[compensated ? batch.length : 0];
+        /** Null unless the rows are added with compensation. */
+        private final CompensatedColumnSums careful = compensated ? new CompensatedColumnSums(batch) : null;
 
         private boolean seeking = true;
         private long ownRows;
@@ -105,15 +108,14 @@ public final class StackedEvidence {
             batchRows += count;
         }
 
-        /** Where a compensated sum must add what its {@link #batch} has lost. */
-        public double[] lost() {
-            return lost;
+        /** The {@link #batch} of a compensated sum. */
+        public CompensatedColumnSums compensated() {
+            return careful;
         }
 
         /** Adds a tile to the {@link #batch} of a compensated sum. */
         public void addCompensated(RowPanel panel, PanelRows tileRows, double[] tileWeights, int firstCol, int endCol) {
-            new CompensatedColumnSums(columns.split().coarse(), batch, lost)
-                    .add(panel, tileRows, tileWeights, firstCol, endCol);
+            careful.add(panel, tileRows, columns.split().coarse(), tileWeights, firstCol, endCol);
         }
 
         /** Call it once, after the last tile. Partial sums finish one after another. */
@@ -121,7 +123,8 @@ public final class StackedEvidence {
             closeBatch();
             if (compensated) {
                 synchronized (StackedEvidence.this) {
-                    sums.restore(lost);
+                    sums.restore(careful.lost());
+                    Arrays.setAll(masses, col -> masses[col] + careful.masses()[col]);
                 }
             }
             weights.merge(ownWeights);
@@ -129,7 +132,11 @@ public final class StackedEvidence {
         }
 
         private void closeBatch() {
-            columns.split().takeRestsOff(batch, batchWeight, lost);
+            if (compensated) {
+                columns.split().takeRestsOff(careful, batchWeight);
+            } else {
+                columns.split().takeRestsOff(batch, batchWeight);
+            }
             synchronized (StackedEvidence.this) {
                 sums.closeBatch(batch, batchWeight, ownWeights.mass());
                 batches += batchRows > 0 ? 1 : 0;
@@ -174,11 +181,17 @@ public final class StackedEvidence {
         }
         for (int col = 0; col < pairs.length; col++) {
             pairs[col] += other.pairs[col];
+            masses[col] += other.masses[col];
         }
     }
 
     public CellEvidence weights() {
         return weights;
+    }
+
+    /** The magnitudes of a column's terms, added up. Zero unless the sums are compensated. */
+    double mass(int col) {
+        return masses[col];
     }
 
     boolean isCompensated() {

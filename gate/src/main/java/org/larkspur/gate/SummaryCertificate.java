@@ -74,8 +74,13 @@ public final class SummaryCertificate {
             size = 0;
         }
         // A sum that has cancelled must leave with the size of its terms, which only a pass finds.
+        boolean hasBothSigns = Arrays.stream(cells).anyMatch(value -> value < 0)
+                && Arrays.stream(cells).anyMatch(value -> value > 0);
+        double leastShare = gate.terms() == Terms.ROUNDED && hasBothSigns
+                ? Terms.SHARE_OF_ROUNDED * Math.sqrt((double) sums.rows())
+                : Terms.CANCELLED;
         boolean accurate = squares >= Math.max(SMALLEST, LEAST_LEFT * size)
-                && (squared || Math.abs(sum) >= ReleaseGate.CANCELLED * Math.sqrt(squares));
+                && (squared || Math.abs(sum) >= leastShare * Math.sqrt(squares));
         double scale = column.scale();
         Arrays.setAll(cells, i -> squared ? cells[i] * cells[i] : cells[i]);
         return accurate

@@ -6,8 +6,8 @@ import org.larkspur.algebra.Matrix;
 /**
  * The answer to every fragment but {@link Fragment.Moments}.
  *
- * @param cancelled present if some sum is far smaller than its terms make likely, and so has fewer digits than it shows.
- *     For each such cell it holds the likely size as a power of two, and for the others zero. It is infinite if finite
+ * @param cancelled present if some sum has been rounded at more than its own size, and so has fewer digits than it shows.
+ *     For each such cell it holds that size as a power of two (but see {@link Gradients}), and for the others zero. It is infinite if finite
  *     terms may have overflowed on their way.
  */
 public record Cells(Matrix values, Optional<Matrix> cancelled) implements Partial {

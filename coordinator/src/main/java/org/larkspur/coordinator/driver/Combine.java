@@ -9,9 +9,8 @@ import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.Gradients;
 import org.larkspur.algebra.groups.GroupList;
-import org.larkspur.algebra.rows.RowExpr;
-import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.coordinator.sums.CellSum;
 import org.larkspur.coordinator.sums.TableSum;
 import org.larkspur.language.value.MemoryAccount;
@@ -19,7 +18,6 @@ import org.larkspur.planner.Reply;
 
 /** Merges the sites' partials. It is the only edge from the sites to the centre. */
 final class Combine {
-    private static final int STEPS_OF_A_SHORT_RECIPE = 128;
 
     /** @param rows of the dataset, at all its sites */
     Combined of(Partials partials, long rows) throws InterruptedException {
@@ -30,10 +28,7 @@ final class Combine {
         return switch (partials.fragment()) {
             case Fragment.Sums _ ->
                 new Combined.Summed(partials.cellSum().total().ofPlainSums());
-            case Fragment.Cross _ -> product(partials, rows);
-            // The sizes that the sites tell of it allow for terms that repeat.
-            case Fragment.KeptGramProduct _ ->
-                new Combined.Summed(partials.cellSum().total().ofProducts());
+            case Fragment.Cross _, Fragment.KeptGramProduct _ -> product(partials, rows);
             case Fragment.LogisticPath _, Fragment.Curvature _ ->
                 new Combined.Exact(new Reply.Value(partials.cellSum().total().sum()));
             case Fragment.Extremes extremes ->
@@ -45,16 +40,21 @@ final class Combine {
         };
     }
 
+    /** The sites keep the digits of any product but a gradient, or tell the size at which they have rounded it. */
     private static Combined product(Partials partials, long rows) {
         CellSum cells = partials.cellSum();
         Total sum = cells.total();
+        Total varied = sum.ofProducts();
+        if (partials.fragment() instanceof Fragment.KeptGramProduct || !Gradients.mayBeSummedBy(partials.fragment())) {
+            return new Combined.Summed(varied);
+        }
         Total repeated = sum.ofTermsThatMayRepeat(rows, cells.likelySizes(rows))
                 .ofToldTermsThatMayRepeat(rows, cells.cancelled())
                 .ofProducts();
-        Total varied = sum.ofProducts();
-        return Arrays.equals(repeated.magnitudes(), varied.magnitudes()) || !mayBeAGradient(partials.fragment())
-                ? new Combined.Summed(repeated)
-                : new Combined.Summed(varied, Optional.of(Matrix.row(repeated.magnitudes())));
+        return new Combined.Summed(
+                varied,
+                Optional.of(Matrix.row(repeated.magnitudes()))
+                        .filter(sizes -> !Arrays.equals(sizes.values(), varied.magnitudes())));
     }
 
     private static Matrix common(Fragment.Groups asked, List<Matrix> parts) {
@@ -78,13 +78,5 @@ final class Combine {
         Combined table = partials.tableSum().merged(rows);
         MemoryAccount.current().hold(this, 0);
         return table;
-    }
-
-    /** A fit's gradient rests on a score, or on a recipe that its loop has made long. */
-    private static boolean mayBeAGradient(Fragment product) {
-        int[] visits = {0};
-        List<RowExpr> steps = RowExpr.inputsFirst(product.operands(), _ -> ++visits[0] > STEPS_OF_A_SHORT_RECIPE);
-        return visits[0] > STEPS_OF_A_SHORT_RECIPE
-                || steps.stream().anyMatch(step -> step.op().unperturbed() instanceof RowOp.Product);
     }
 }

@@ -12,6 +12,12 @@ public record ColumnStatistics(double min, double max, double mean, double devia
         return min == 0 && max == 1 && Math.abs(mean * (double) rows - (double) nonZero) < 1e-3;
     }
 
+    /** Whether each finite cell of the column is -1, 0 or 1. */
+    public boolean holdsOnlySigns(long rows) {
+        double squares = (mean * mean + deviation * deviation) * (double) (rows - nonFinite);
+        return size() == 1 && Math.abs(squares - (double) nonZero) < 1e-3;
+    }
+
     @Override
     public String toString() {
         return "ColumnStatistics";

@@ -252,6 +252,7 @@ public final class ColumnPreparer {
         DoubleVector greatest = DoubleVector.broadcast(SPECIES, Double.NEGATIVE_INFINITY);
         DoubleVector sum = zero;
         DoubleVector lost = zero;
+        DoubleVector mass = zero;
         DoubleVector missing = zero;
         DoubleVector zeros = zero;
         DoubleVector faint = zero;
@@ -276,6 +277,7 @@ public final class ColumnPreparer {
             DoubleVector given = sum.sub(after);
             lost = lost.add(sum.sub(after.add(given)).add(x.fma(weight, given)));
             sum = after;
+            mass = x.abs().fma(weight.abs(), mass);
             least = least.blend(x, x.lt(least));
             greatest = greatest.blend(x, greatest.lt(x));
             missing = x.blend(missing, x.eq(x));
@@ -285,6 +287,7 @@ public final class ColumnPreparer {
         int place = places[vector];
         sum.intoArray(out.sums, place);
         lost.intoArray(out.lost, place);
+        mass.intoArray(out.masses, place);
         least.add(missing).intoArray(out.ranges.least, place);
         greatest.add(missing).intoArray(out.ranges.greatest, place);
         zeros.intoArray(out.ranges.zeros, place);

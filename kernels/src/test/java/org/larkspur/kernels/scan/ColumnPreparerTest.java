@@ -88,7 +88,7 @@ class ColumnPreparerTest {
             ColumnTotals totals = new ColumnTotals(cols);
             preparer.total(curves, rows, rows.length, weights, totals);
             double[] sums = new double[cols];
-            totals.addTo(sums, new double[cols], positions.length, rows.length);
+            totals.addTo(new CompensatedColumnSums(sums), positions.length, rows.length);
 
             ColumnRanges ranges = ColumnRanges.of(out, rows, rows.length);
             for (int col = 0; col < positions.length; col++) {

@@ -41,6 +41,7 @@ public class ScanKernelBenchmark {
             Collections.nCopies(COLS, new PreparedColumn(ColumnCurve.ONE, 0.1, 0.9, 0, 0.5, 3)),
             0);
     private final ColumnTotals totals = new ColumnTotals(COLS);
+    private final CompensatedColumnSums compensated = new CompensatedColumnSums(sums[0]);
     private final RowNoise noise = new RowNoise();
     private final Magnitudes magnitudes = new Magnitudes();
 
@@ -89,7 +90,7 @@ public class ScanKernelBenchmark {
 
     @Benchmark
     public void compensatedProduct() {
-        new CompensatedColumnSums(weights[0], sums[0], sums[1]).add(panel, all, scores[0], 0, COLS);
+        compensated.add(panel, all, weights[0], scores[0], 0, COLS);
     }
 
     @Benchmark

@@ -14,6 +14,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.gate.Declined;
 import org.larkspur.gate.ReleaseGate;
+import org.larkspur.gate.Terms;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.filter.InnerFilter;
 import org.larkspur.gate.view.ViewFinder;
@@ -123,8 +124,12 @@ public final class PlainAggregates {
                 Fragment fragment = fragments.get(i);
                 Optional<Refusal> filters =
                         pass.refusal().or(() -> consumer.program().refusal(InnerFilter.recipesOf(fragment)));
-                ReleaseGate gate =
-                        new ReleaseGate(request.rules(), fragment.resultRows(), fragment.resultCols(), filters);
+                ReleaseGate gate = new ReleaseGate(
+                        request.rules(),
+                        fragment.resultRows(),
+                        fragment.resultCols(),
+                        filters,
+                        Terms.of(fragment, request));
                 pending.add(new Pending(gate, present(plans.get(i), gate)));
             }
             return pending;

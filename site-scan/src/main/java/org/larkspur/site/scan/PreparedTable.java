@@ -13,6 +13,7 @@ import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.algebra.rows.RowOp;
 import org.larkspur.kernels.scan.ColumnPreparer;
 import org.larkspur.kernels.scan.ColumnTotals;
+import org.larkspur.kernels.scan.CompensatedColumnSums;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.site.store.Table;
 
@@ -130,13 +131,13 @@ final class PreparedTable implements PanelSource {
     }
 
     /** Adds a tile's rows under their weights to a batch, by place. They are not squared, and the constants count as zeros. */
-    void addWeighted(Tile tile, double[] weights, ColumnTotals totals, double[] batch, double[] lost) {
+    void addWeighted(Tile tile, double[] weights, ColumnTotals totals, CompensatedColumnSums batch) {
         PreparedLayout layout = layout();
         for (int run = 0; run < layout.runs().size(); run++) {
             RowPanel curves = tile.curves(curves().get(run));
             layout.runs().get(run).preparer().total(curves, tile.panelRows().list(), tile.count(), weights, totals);
         }
-        totals.addTo(batch, lost, layout.firstConstant(), tile.count());
+        totals.addTo(batch, layout.firstConstant(), tile.count());
     }
 
     /** The cells of a column that is no constant, by their row in the panel, until other curves are asked for. */

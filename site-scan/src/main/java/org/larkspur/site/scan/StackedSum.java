@@ -120,10 +120,10 @@ final class StackedSum implements Summation {
     public long bytesPerAccumulator() {
         long stride = wide.columns().shifts().length;
         long copied = wide instanceof WideSide.Copied ? stride * Tile.ROWS : 0;
-        long ranges = gathersSide || needsNoPanel ? (SideEvidence.BYTES_OF_A_RANGE + 2 * Double.BYTES) * stride : 0;
+        long ranges = gathersSide || needsNoPanel ? (SideEvidence.BYTES_OF_A_RANGE + 3 * Double.BYTES) * stride : 0;
         long vectors = narrow instanceof Operand.Computed ? Tile.ROWS : 2L * Tile.ROWS;
         return ranges
-                + (copied + ((compensated ? 2 : 1) * stride + vectors) * narrow.cols()) * Double.BYTES
+                + (copied + ((compensated ? 3 : 1) * stride + vectors) * narrow.cols()) * Double.BYTES
                 + CellEvidence.mostBytes(rules) * narrow.cols();
     }
 
@@ -283,7 +283,7 @@ final class StackedSum implements Summation {
                 totals[0].pair(tile.panel(table), tile.panelRows(), weights[0]);
             }
             partials[0].expect(weights[0], tile.count());
-            table.addWeighted(tile, weights[0], ofTile, batches[0], partials[0].lost());
+            table.addWeighted(tile, weights[0], ofTile, partials[0].compensated());
             if (seen != null) {
                 seen.add(col -> table.column(tile, col), tile.panelRows().list(), tile.count(), ofTile.ranges());
             }

@@ -14,6 +14,7 @@ import org.larkspur.gate.Declined;
 import org.larkspur.gate.ReleaseGate;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.SummaryCertificate;
+import org.larkspur.gate.Terms;
 import org.larkspur.gate.Verdict;
 import org.larkspur.gate.view.ViewFinder;
 import org.larkspur.kernels.scan.ColumnPreparer;
@@ -153,17 +154,22 @@ public final class SummarizedSums {
                 .thenApply(Optional::of)
                 .exceptionally(_ -> Optional.empty())
                 .join();
-        return found.flatMap(all -> fromSummaries(request.rules(), question, all))
+        return found.flatMap(all -> fromSummaries(request, question, all))
                 .orElseGet(() -> plain.evaluate(request, fragment.cohort(), List.of(fragment))
                         .join()
                         .getFirst());
     }
 
     /** @param found for each run, that of its curves and that under its limits */
-    private Optional<Verdict> fromSummaries(Rules rules, Question question, List<Summary> found) {
+    private Optional<Verdict> fromSummaries(Request request, Question question, List<Summary> found) {
+        Rules rules = request.rules();
         PassResult pass = found.getFirst().pass;
-        ReleaseGate gate =
-                new ReleaseGate(rules, question.fragment.resultRows(), question.fragment.resultCols(), pass.refusal());
+        ReleaseGate gate = new ReleaseGate(
+                rules,
+                question.fragment.resultRows(),
+                question.fragment.resultCols(),
+                pass.refusal(),
+                Terms.of(question.fragment, request));
         if (gate.refused()) {
             return Optional.of(gate.verdict());
         } else if (found.stream().anyMatch(summary -> summary.found.sums().rows() != pass.rows())) {

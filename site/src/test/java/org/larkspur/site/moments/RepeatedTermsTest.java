@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
+import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
@@ -58,6 +59,28 @@ class RepeatedTermsTest {
 
             double exact = exactProduct(site.rows(left), 0, 0, site.rows(right), 0, 0);
             assertThat(net.values().get(0, 0)).isCloseTo(exact, within(2 * Math.ulp(exact)));
+        }
+    }
+
+    /** Every engine rounds an amount times 0.37 alike, but exact arithmetic does not. An amount times its side is exact. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, COLS - 1})
+    void termsThatWereRoundedInTheRowsTellOfTheirSize(int cols) {
+        try (MomentSite site = new MomentSite(folder, postings())) {
+            RowExpr amounts = site.x().select(IntStream.rangeClosed(1, cols).toArray());
+            RowExpr side = site.x().select(0);
+            RowExpr shares =
+                    amounts.zip(BinaryOp.MULTIPLY, side.map(UnaryOp.ABS).zip(BinaryOp.MIN, RowExpr.constant(0.37)));
+            double mass = ROWS * 18.04 * 0.37;
+
+            for (Fragment net : List.of(
+                    new Fragment.Cross(ALL, shares, side),
+                    new Fragment.Sums(ALL, shares.zip(BinaryOp.MULTIPLY, side)))) {
+                assertThat(((Cells) site.answer(net)).cancelled())
+                        .hasValueSatisfying(sizes -> assertThat(sizes.get(0, 0)).isBetween(mass / 64, mass / 32));
+            }
+            Fragment exact = new Fragment.Sums(ALL, amounts.zip(BinaryOp.MULTIPLY, side));
+            assertThat(((Cells) site.answer(exact)).cancelled()).isEmpty();
         }
     }
 
