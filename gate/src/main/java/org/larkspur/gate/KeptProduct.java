@@ -6,11 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
-import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
-import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.gate.view.ColumnView;
-import org.larkspur.kernels.dense.Cellwise;
 import org.larkspur.kernels.gram.Panel;
 
 /**
@@ -92,23 +89,6 @@ public final class KeptProduct {
             }
         }
         return SampleAudit.clear(new Matrix(left.cols(), factor.cols(), product), sizes, audits(forms, rules));
-    }
-
-    /**
-     * For a product that was computed in a pass after all. That tells its terms' likely sizes, where this class allows for terms that repeat.
-     *
-     * @param rows of the dataset
-     */
-    public static Verdict ofPass(Verdict verdict, long rows) {
-        if (!(verdict instanceof Cleared cleared && cleared.partial() instanceof Cells cells)) {
-            return verdict;
-        }
-        Matrix factor = Matrix.scalar(Math.scalb(1.0, Math.getExponent(MomentSizes.leaning(rows))));
-        return new Cleared(
-                new Cells(
-                        cells.values(), cells.cancelled().map(sizes -> Cellwise.zip(BinaryOp.MULTIPLY, sizes, factor))),
-                cleared.minRows(),
-                cleared.countsOutcome());
     }
 
     /** The larger of what the product adds up, and the size at which the table's cells were rounded. */

@@ -3,9 +3,11 @@ package org.larkspur.gate;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.kernels.dense.Cellwise;
 
 /**
  * Judges one aggregate. A cell gets its value only together with its evidence, and the aggregate is cleared only when
@@ -115,12 +117,29 @@ public final class ReleaseGate {
     }
 
     /** The sum of the terms' magnitudes passes rules 3 and 4 whenever their sum does, and only its exponent is told. */
-    private void noteCancellation(int cell, Terms.Sizes sizes) {
+    void noteCancellation(int cell, Terms.Sizes sizes) {
         double size = terms.sizeToTell(values[cell], sizes);
         if (size > 0) {
             cancelled = cancelled == null ? new double[values.length] : cancelled;
             cancelled[cell] = size;
         }
+    }
+
+    /**
+     * For a {@link KeptProduct} that took a pass after all. A pass tells its terms' likely sizes, which do not allow for terms that repeat.
+     *
+     * @param rows of the dataset
+     */
+    public static Verdict withRepeatedTerms(Verdict verdict, long rows) {
+        if (!(verdict instanceof Cleared cleared && cleared.partial() instanceof Cells cells)) {
+            return verdict;
+        }
+        Matrix factor = Matrix.scalar(Math.scalb(1.0, Math.getExponent(MomentSizes.leaning(rows))));
+        return new Cleared(
+                new Cells(
+                        cells.values(), cells.cancelled().map(sizes -> Cellwise.zip(BinaryOp.MULTIPLY, sizes, factor))),
+                cleared.minRows(),
+                cleared.countsOutcome());
     }
 
     Terms terms() {

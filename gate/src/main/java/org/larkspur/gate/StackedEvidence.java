@@ -58,15 +58,15 @@ public final class StackedEvidence {
         sums = new RunningSums(columns.shifts(), columns.rawShifts());
         weights = new CellEvidence(rules.threshold());
         pairs = new double[columns.shifts().length];
-        masses = new double[pairs.length];
+        masses = new double[compensated ? pairs.length : 0];
         sample = new MagnitudeSums(columns.shifts());
         rawSample =
                 Arrays.equals(columns.shifts(), columns.rawShifts()) ? null : new MagnitudeSums(columns.rawShifts());
     }
 
-    /** The most heap that one takes: nine arrays as long as a row of the panel, and four more for shifted columns. */
-    public static long mostBytes(Rules rules, PanelColumns columns) {
-        long arrays = Arrays.equals(columns.shifts(), columns.rawShifts()) ? 9 : 13;
+    /** The most heap that one takes: eight arrays as long as a row of the panel, four more for shifted columns, and one for compensation. */
+    public static long mostBytes(Rules rules, PanelColumns columns, boolean compensated) {
+        long arrays = (Arrays.equals(columns.shifts(), columns.rawShifts()) ? 8 : 12) + (compensated ? 1 : 0);
         return arrays * columns.shifts().length * Double.BYTES + CellEvidence.mostBytes(rules);
     }
 
@@ -181,8 +181,8 @@ public final class StackedEvidence {
         }
         for (int col = 0; col < pairs.length; col++) {
             pairs[col] += other.pairs[col];
-            masses[col] += other.masses[col];
         }
+        Arrays.setAll(masses, col -> masses[col] + other.masses[col]);
     }
 
     public CellEvidence weights() {
@@ -191,7 +191,7 @@ public final class StackedEvidence {
 
     /** The magnitudes of a column's terms, added up. Zero unless the sums are compensated. */
     double mass(int col) {
-        return masses[col];
+        return compensated ? masses[col] : 0;
     }
 
     boolean isCompensated() {

@@ -74,18 +74,26 @@ public final class SummaryCertificate {
             size = 0;
         }
         // A sum that has cancelled must leave with the size of its terms, which only a pass finds.
-        boolean hasBothSigns = Arrays.stream(cells).anyMatch(value -> value < 0)
-                && Arrays.stream(cells).anyMatch(value -> value > 0);
-        double leastShare = gate.terms() == Terms.ROUNDED && hasBothSigns
-                ? Terms.SHARE_OF_ROUNDED * Math.sqrt((double) sums.rows())
-                : Terms.CANCELLED;
         boolean accurate = squares >= Math.max(SMALLEST, LEAST_LEFT * size)
-                && (squared || Math.abs(sum) >= leastShare * Math.sqrt(squares));
+                && (squared || Math.abs(sum) >= Terms.CANCELLED * Math.sqrt(squares));
+        double[] squaredCells = Arrays.stream(cells).map(value -> value * value).toArray();
+        double[] terms = squared ? squaredCells : cells;
         double scale = column.scale();
-        Arrays.setAll(cells, i -> squared ? cells[i] * cells[i] : cells[i]);
-        return accurate
-                && varies(cells)
-                && admits(cell, squared ? scale * squares * scale : scale * sum, cells, sums.rows());
+        // Rounded terms of both signs tell their size too. The squares bound it, if no few rows make them up.
+        double mass = Math.sqrt(squares) * Math.sqrt((double) sums.rows());
+        boolean tells = !squared
+                && gate.terms() == Terms.ROUNDED
+                && Math.abs(sum) < Terms.SHARE_OF_ROUNDED * mass
+                && Arrays.stream(cells).anyMatch(value -> value < 0)
+                && Arrays.stream(cells).anyMatch(value -> value > 0);
+        boolean proved = accurate
+                && varies(terms)
+                && (!tells || isLawful(squares, squaredCells, sums.rows()))
+                && admits(cell, squared ? scale * squares * scale : scale * sum, terms, sums.rows());
+        if (proved && tells) {
+            gate.noteCancellation(cell, new Terms.Sizes(0, Math.abs(scale) * mass, 0));
+        }
+        return proved;
     }
 
     /** Rule 5. Terms that might be equal if they were rounded otherwise count as equal. */
@@ -101,21 +109,25 @@ public final class SummaryCertificate {
         return terms.length - commonest >= rules.threshold();
     }
 
-    /** Rules 3 and 4. The terms' magnitudes add up to no less than that of their sum. */
     private boolean admits(int cell, double sum, double[] terms, long rows) {
+        boolean lawful = isLawful(sum, terms, rows);
+        if (lawful) {
+            gate.admit(cell, sum, rules.threshold());
+        }
+        return lawful;
+    }
+
+    /** Rules 3 and 4. The terms' magnitudes add up to no less than that of their sum. */
+    private boolean isLawful(double sum, double[] terms, long rows) {
         CellEvidence seen = new CellEvidence(rules.threshold());
         double _ = seen.add(terms, terms.length);
         double mass = Math.max(seen.mass(), Math.abs(sum)) / SLACK;
         double leading = SLACK * seen.leading();
-        boolean lawful = seen.finite()
+        return seen.finite()
                 && mass > SMALLEST
                 && mass < 1 / SMALLEST
                 && seen.solid() >= rules.threshold()
                 && !rules.dominated(SLACK * seen.twoLargest(), mass)
                 && !rules.concentrated(leading, mass - leading, rows);
-        if (lawful) {
-            gate.admit(cell, sum, rules.threshold());
-        }
-        return lawful;
     }
 }

@@ -29,6 +29,7 @@ import org.larkspur.gate.AuditSample;
 import org.larkspur.gate.AuditedTable;
 import org.larkspur.gate.CurvatureAudit;
 import org.larkspur.gate.KeptProduct;
+import org.larkspur.gate.ReleaseGate;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.TableEvidence;
 import org.larkspur.gate.TableOutline;
@@ -153,7 +154,8 @@ public final class MomentService {
         Verdict cross = plain.evaluate(request, product.cohort(), List.of(product.asCross()))
                 .join()
                 .getFirst();
-        return KeptProduct.ofPass(cross, request.rows(product.cohort().base()));
+        return ReleaseGate.withRepeatedTerms(
+                cross, request.rows(product.cohort().base()));
     }
 
     private Optional<Verdict> fromTable(Request request, Fragment.KeptGramProduct product) {

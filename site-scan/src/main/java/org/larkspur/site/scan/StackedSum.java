@@ -33,6 +33,9 @@ final class StackedSum implements Summation {
     /** So few columns take less time with compensation than their weights took to compute. */
     private static final int FEW_COLUMNS = 32;
 
+    /** The largest products would not fit in a consumer's memory with it. */
+    private static final int MOST_COMPENSATED_CELLS = 1 << 19;
+
     private final Rules rules;
     private final transient ScanStatistics statistics;
     private final WideSide wide;
@@ -47,7 +50,7 @@ final class StackedSum implements Summation {
     /** Whether the narrow side is one column such as a label. A gradient's has had the wide side written to a panel already. */
     private final boolean needsNoPanel;
 
-    /** All sums keep their digits but a wide gradient's, which a fit asks for in each iteration. Those state their loss. */
+    /** Sums keep their digits, but for the largest and a wide gradient, which a fit asks for in each iteration. Those state their loss. */
     private final boolean compensated;
 
     private StackedEvidence[] totals;
@@ -73,7 +76,8 @@ final class StackedSum implements Summation {
         this.survey = survey;
         boolean restsOnAScore = !RowExpr.inputsFirst(narrow.roots()).stream().allMatch(RowExpr::isRepeatable);
         needsNoPanel = narrow.cols() == 1 && !narrow.isOne() && !restsOnAScore;
-        compensated = !restsOnAScore || wideCols() <= FEW_COLUMNS;
+        compensated = (!restsOnAScore || wideCols() <= FEW_COLUMNS)
+                && (long) wide.panelCols() * narrow.cols() <= MOST_COMPENSATED_CELLS;
         gathersSide = survey.claim();
         expectedRows = survey.knownRows().orElse(cohort.rows() / SMALL_COHORT);
     }
@@ -130,7 +134,7 @@ final class StackedSum implements Summation {
     @Override
     public long sharedBytes() {
         return (gathersSide ? survey.mostBytes() : 0)
-                + StackedEvidence.mostBytes(rules, wide.columns()) * narrow.cols();
+                + StackedEvidence.mostBytes(rules, wide.columns(), compensated) * narrow.cols();
     }
 
     @Override

@@ -126,7 +126,7 @@ class EvaluatorTest {
         assertThat(((Cells) lender.answer(new Fragment.Sums(EVERYONE, complete))).cancelled())
                 .isEmpty();
         assertThat(((Cells) lender.answer(new Fragment.Sums(EVERYONE, firstCentred))).cancelled())
-                .hasValue(Matrix.row(new double[] {32, 0}));
+                .hasValue(Matrix.row(new double[] {64, 0}));
     }
 
     @Test
