@@ -8,12 +8,12 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from . import errors
+from . import _arguments, errors
 from ._coding import date_text
 from ._expressions import COMPARISONS, Term
 from ._library import Call, side_by_side
 from ._selection import Columns, Selection, Variable
-from ._snapshot import Snapshot
+from ._snapshot import Snapshot, restarting
 
 if TYPE_CHECKING:
     from .client import Client
@@ -78,7 +78,14 @@ def check(
     offset: str | None = None,
 ) -> Check:
     """Takes what a model's `fit` takes, and asks every site about each part. For a cross-validation, put its `fold(k, seed)` in `where`."""
-    snapshot = Snapshot(client._strict())
+    return _checked(client._strict(), dataset, label, columns, where, sample_weight, offset)
+
+
+@restarting
+def _checked(
+    client: "Client", dataset: str, label: str | None, columns: Columns, where: str | None, sample_weight: str | None, offset: str | None
+) -> Check:
+    snapshot = Snapshot(client).aside
     selection = snapshot.select(dataset, where)
     first = selection.formula(selection.variable(selection.dataset.columns[0]).term)
     variables = selection.variables(columns, but=[label, sample_weight, offset], features=True)
@@ -113,7 +120,28 @@ def check(
         obstacles.append(obstacle)
     if label and not obstacles:
         obstacles += _thin_classes(Call(snapshot, dataset, where), first, label)
+    if label and not obstacles:
+        obstacles += _together(client, selection, label, columns, where=where, sample_weight=sample_weight, offset=offset)
     return Check(obstacles)
+
+
+def _together(client: "Client", selection: Selection, label: str, columns: Columns, **rows: str | None) -> list[Obstacle]:
+    """Some rules are for pairs of columns, or for a join. Only a fit meets them, so one is begun, and stopped after a step."""
+    from .linear import LogisticRegression, Ridge
+
+    variable = selection.variable(label)
+    model = (LogisticRegression if variable.levels else Ridge)(max_iter=1, client=client)
+    warnings = _arguments.HELD.set([])
+    try:
+        model.fit(selection.dataset.name, label, columns, **rows)
+    except (errors.PolicyDenied, errors.CrossSiteRows, errors.KeyMismatch) as error:
+        return [Obstacle("the columns together", _sites_of(error), _reason_of(error), {})]
+    except (errors.TooFewRows, errors.NumericallyUnstable, errors.ScriptError, errors.LimitExceeded, ValueError):
+        # These depend on the model's options, and no policy is the cause.
+        pass
+    finally:
+        _arguments.HELD.reset(warnings)
+    return []
 
 
 def _thin_classes(call: Call, first: str, label: str) -> list[Obstacle]:

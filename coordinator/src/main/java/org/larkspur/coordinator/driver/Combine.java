@@ -3,6 +3,7 @@ package org.larkspur.coordinator.driver;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.larkspur.accuracy.Combined;
 import org.larkspur.accuracy.Total;
 import org.larkspur.algebra.BinaryOp;
@@ -46,7 +47,7 @@ final class Combine {
         Total sum = cells.total();
         Total varied = sum.ofProducts();
         if (partials.fragment() instanceof Fragment.KeptGramProduct || !Gradients.mayBeSummedBy(partials.fragment())) {
-            return new Combined.Summed(varied);
+            return new Combined.Summed(varied, Optional.empty(), partials.variances());
         }
         Total repeated = sum.ofTermsThatMayRepeat(rows, cells.likelySizes(rows))
                 .ofToldTermsThatMayRepeat(rows, cells.cancelled())
@@ -54,7 +55,8 @@ final class Combine {
         return new Combined.Summed(
                 varied,
                 Optional.of(Matrix.row(repeated.magnitudes()))
-                        .filter(sizes -> !Arrays.equals(sizes.values(), varied.magnitudes())));
+                        .filter(sizes -> !Arrays.equals(sizes.values(), varied.magnitudes())),
+                partials.variances());
     }
 
     private static Matrix common(Fragment.Groups asked, List<Matrix> parts) {
@@ -75,7 +77,7 @@ final class Combine {
             MemoryAccount.current()
                     .hold(this, (long) TableSum.ARRAYS_OF_A_MERGE * table.resultRows() * table.resultCols());
         }
-        Combined table = partials.tableSum().merged(rows);
+        Combined table = partials.tableSum().merged(Set.copyOf(partials.sites()), rows);
         MemoryAccount.current().hold(this, 0);
         return table;
     }

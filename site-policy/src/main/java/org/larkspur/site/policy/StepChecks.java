@@ -166,8 +166,7 @@ final class StepChecks {
         CompletableFuture<Round> checked = checks.run(
                 workspace -> {
                     Certificates certificates = new Certificates(certifier, surveyed);
-                    CheckedRows site = new CheckedRows(
-                            segments, screen, passes, certificates, checks, workspace, step.isOfExchange());
+                    CheckedRows site = new CheckedRows(segments, screen, passes, certificates, checks, workspace);
                     return new Round(rulingsOn(open, site), certificates.missing());
                 },
                 new Round(refusingAll(open, Refusal.TOO_LARGE), List.of()));
@@ -188,9 +187,9 @@ final class StepChecks {
         if (rarity.isPresent()) {
             return refusingAll(open, rarity.get().refusal());
         }
-        PartJudge judge = new PartJudge(site);
+        PartJudge judge = new PartJudge(site, new FewGaps(site, fills));
         OutcomeCounts outcomes = new OutcomeCounts(site);
-        GroupLists lists = new GroupLists(site, judge, outcomes, fills, isGuarded);
+        GroupLists lists = new GroupLists(site, judge, outcomes, isGuarded);
         Map<Integer, Ruling> found = new HashMap<>();
         SortedMap<Integer, Fragment> sums = new TreeMap<>();
         open.forEach((i, fragment) -> {

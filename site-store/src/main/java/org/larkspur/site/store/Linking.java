@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import javax.crypto.Cipher;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.LinkTerms;
 import org.larkspur.algebra.id.DataVersion;
@@ -104,6 +105,11 @@ public final class Linking {
         return settings.siteSecret().derive("link " + purpose);
     }
 
+    /** Names, to one partner, the borrowers whom it does not know. */
+    public Cipher pseudonymsFor(SiteId partner) throws IOException {
+        return settings.siteSecret().blockHash("pseudonyms at " + partner);
+    }
+
     private Optional<Part> partOf(Pin pin, DatasetName dataset) {
         return versions.publications().stream()
                 .filter(held -> held.version().equals(pin.snapshot().version().whole()))
@@ -144,7 +150,7 @@ public final class Linking {
 
     /** What this site's partners need ranges for. Waits for no disk. */
     public LenderVersions toLend() {
-        return new LenderVersions(versions.inServiceOfJoins().reversed(), erasure);
+        return new LenderVersions(versions.inService().reversed(), erasure);
     }
 
     /** The lender's versions for which one of this site's datasets needs a range, in the order in which to link them. */
