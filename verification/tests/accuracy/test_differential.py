@@ -14,6 +14,7 @@ SCRIPTS_PER_LOOP = 40
 SCRIPTS_PER_JOIN = 10
 SCRIPTS_PER_PEER_RUN = 40
 AGED_SCRIPTS = 40
+LEDGERS = 50
 
 
 @pytest.fixture(scope="module")
@@ -62,6 +63,11 @@ def test_no_script_on_a_partners_columns_gets_a_wrong_answer(seeds):
 def test_no_script_on_an_aged_book_gets_a_wrong_answer(seed):
     few = range(200 * seed, 200 * seed + AGED_SCRIPTS)
     assert campaign("portfolios", few).returned > 0.6 * len(few)
+
+
+def test_no_sum_of_columns_with_few_values_gets_a_wrong_answer(seed):
+    few = range(100 * seed, 100 * seed + LEDGERS)
+    assert campaign("ledgers", few).returned > 0.3 * len(few)
 
 
 def test_a_cohort_of_no_rows_sums_to_zero_across_sites():

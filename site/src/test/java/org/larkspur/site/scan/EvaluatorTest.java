@@ -118,7 +118,7 @@ class EvaluatorTest {
 
     @Test
     void onlyASumThatCancelsComesWithTheSizeOfItsTerms() {
-        RowExpr spread = complete.select(2, 3);
+        RowExpr spread = complete.select(2, 4);
         Matrix sums = ((Cells) lender.answer(new Fragment.Sums(EVERYONE, spread))).values();
         RowExpr firstCentred =
                 spread.zip(BinaryOp.SUBTRACT, RowExpr.constant(Matrix.row(new double[] {sums.get(0, 0) / ROWS, 0})));
