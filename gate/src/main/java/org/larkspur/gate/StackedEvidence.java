@@ -66,7 +66,7 @@ public final class StackedEvidence {
 
     /** The most heap that one takes: eight arrays as long as a row of the panel, four more for shifted columns, and one for compensation. */
     public static long mostBytes(Rules rules, PanelColumns columns, boolean compensated) {
-        long arrays = (Arrays.equals(columns.shifts(), columns.rawShifts()) ? 8 : 12) + (compensated ? 1 : 0);
+        long arrays = (Arrays.equals(columns.shifts(), columns.rawShifts()) ? 8L : 12L) + (compensated ? 1 : 0);
         return arrays * columns.shifts().length * Double.BYTES + CellEvidence.mostBytes(rules);
     }
 
