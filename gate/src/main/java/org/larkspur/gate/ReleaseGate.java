@@ -3,19 +3,19 @@ package org.larkspur.gate;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.larkspur.algebra.BinaryOp;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Cells;
 import org.larkspur.algebra.fragment.Refusal;
+import org.larkspur.kernels.dense.Cellwise;
 
 /**
  * Judges one aggregate. A cell gets its value only together with its evidence, and the aggregate is cleared only when
  * every cell has both and no rule was broken.
  */
 public final class ReleaseGate {
-    /** A sum this far under its likely size has lost five digits, which happens by chance to one in 80,000. */
-    static final double CANCELLED = 0x1p-16;
-
     private final Rules rules;
+    private final Terms terms;
     private final int rows;
     private final int cols;
     private final double[] values;
@@ -26,6 +26,11 @@ public final class ReleaseGate {
 
     /** @param filters what rule 5 says of the cohort, and of the filters inside the operands */
     public ReleaseGate(Rules rules, int rows, int cols, Optional<Refusal> filters) {
+        this(rules, rows, cols, filters, Terms.EXACT);
+    }
+
+    public ReleaseGate(Rules rules, int rows, int cols, Optional<Refusal> filters, Terms terms) {
+        this.terms = terms;
         this.rules = rules;
         this.rows = rows;
         this.cols = cols;
@@ -50,7 +55,7 @@ public final class ReleaseGate {
         refuse(rules.judge(evidence));
         admit(cell, factor * evidence.sum(), evidence.contributing());
         if (evidence.finite()) {
-            noteCancellation(cell, factor * evidence.likelySize());
+            noteCancellation(cell, evidence.sizes().times(factor));
         }
     }
 
@@ -64,7 +69,7 @@ public final class ReleaseGate {
         long contributing = certificate.contributing(column);
         if (contributing != Certificate.IN_DOUBT) {
             admit(cell, factor * certificate.value(column), contributing);
-            noteCancellation(cell, factor * certificate.likelySize(column));
+            noteCancellation(cell, certificate.sizes(column).times(factor));
         }
         return contributing != Certificate.IN_DOUBT;
     }
@@ -112,19 +117,33 @@ public final class ReleaseGate {
     }
 
     /** The sum of the terms' magnitudes passes rules 3 and 4 whenever their sum does, and only its exponent is told. */
-    private void noteCancellation(int cell, double likelySize) {
-        double size = sizeToTell(values[cell], likelySize);
+    void noteCancellation(int cell, Terms.Sizes sizes) {
+        double size = terms.sizeToTell(values[cell], sizes);
         if (size > 0) {
             cancelled = cancelled == null ? new double[values.length] : cancelled;
             cancelled[cell] = size;
         }
     }
 
-    /** A power of two, or zero unless the value's terms have cancelled or overflowed. */
-    static double sizeToTell(double value, double likelySize) {
-        return Math.abs(value) < CANCELLED * likelySize || Double.isInfinite(likelySize)
-                ? Math.scalb(1.0, Math.getExponent(likelySize))
-                : 0;
+    /**
+     * For a {@link KeptProduct} that took a pass after all. A pass tells its terms' likely sizes, which do not allow for terms that repeat.
+     *
+     * @param rows of the dataset
+     */
+    public static Verdict withRepeatedTerms(Verdict verdict, long rows) {
+        if (!(verdict instanceof Cleared cleared && cleared.partial() instanceof Cells cells)) {
+            return verdict;
+        }
+        Matrix factor = Matrix.scalar(Math.scalb(1.0, Math.getExponent(MomentSizes.leaning(rows))));
+        return new Cleared(
+                new Cells(
+                        cells.values(), cells.cancelled().map(sizes -> Cellwise.zip(BinaryOp.MULTIPLY, sizes, factor))),
+                cleared.minRows(),
+                cleared.countsOutcome());
+    }
+
+    Terms terms() {
+        return terms;
     }
 
     void refuse(Optional<Refusal> reason) {
