@@ -5,7 +5,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.larkspur</groupId>
   <artifactId>larkspur</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>Federated linear algebra over data that cannot be pooled</description>
 

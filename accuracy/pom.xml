@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.larkspur</groupId>
     <artifactId>larkspur</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>larkspur-accuracy</artifactId>
   <description>The accuracy check, and the log of combined replies that runs are replayed from</description>

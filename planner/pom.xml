@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.larkspur</groupId>
     <artifactId>larkspur</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>larkspur-planner</artifactId>
   <description>Rewrites, placement, cost, plan checks and explain</description>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.larkspur</groupId>
     <artifactId>larkspur</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>larkspur-site-masked</artifactId>
   <description>Masked exchange between two sites, loaded only by a site that opts in</description>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.larkspur</groupId>
     <artifactId>larkspur</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>larkspur-site-scan</artifactId>
   <description>The shared scan of a site's tables, and the memory that it may take</description>

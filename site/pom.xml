@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.larkspur</groupId>
     <artifactId>larkspur</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>larkspur-site</artifactId>
   <description>A site's process: its gateway and its boundary log, and the tests of all its modules</description>

@@ -29,7 +29,7 @@ from .stability import NEWEST, Stability
 from .status import Status
 from .validation import RegressionValidation, Validation
 
-__version__ = "0.4.0"
+__version__ = "0.5.0"
 
 __all__ = [
     "GLM",

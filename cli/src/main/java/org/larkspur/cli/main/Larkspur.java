@@ -46,7 +46,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "larkspur",
         description = "Runs matrix scripts over data that cannot be pooled.",
-        version = "Larkspur 0.4.0",
+        version = "Larkspur 0.5.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         usageHelpWidth = 110,

@@ -16,7 +16,7 @@ class SiteWaitTest {
     @Test
     void aWaitEndsOnTimeWhateverTheWallClockSays() {
         JobError failure = new JobError("SITE_UNREACHABLE", "north is away", null, "", null);
-        SiteWait wait = new SiteWait(failure, Set.of(NORTH), Duration.ofSeconds(300), 0, 0);
+        SiteWait wait = new SiteWait(failure, Set.of(NORTH), Duration.ofMinutes(5), 0, 0);
 
         assertThat(nextAfter(wait, 299)).isEqualTo(SiteWait.Next.WAIT);
         assertThat(nextAfter(wait, 301)).isEqualTo(SiteWait.Next.GIVE_UP);
