@@ -1,5 +1,7 @@
 package org.larkspur.gate;
 
+import org.larkspur.kernels.scan.CompensatedColumnSums;
+
 /**
  * Each shift as a coarse part that is taken off every cell, and a tiny rest that is taken off each batch's sum. A flag less
  * 0.7 has two terms, whose roundings in a plain sum lean one way and add up. Less the coarse part they add exactly.
@@ -26,6 +28,12 @@ public record SplitShifts(double[] coarse, double[] rests) {
     void takeRestsOff(double[] batch, double weight) {
         for (int col = 0; col < rests.length; col++) {
             batch[col] -= rests[col] * weight;
+        }
+    }
+
+    void takeRestsOff(CompensatedColumnSums batch, double weight) {
+        for (int col = 0; col < rests.length; col++) {
+            batch.add(col, -rests[col] * weight);
         }
     }
 }

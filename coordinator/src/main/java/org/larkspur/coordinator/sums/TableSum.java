@@ -32,6 +32,7 @@ public final class TableSum implements Answer.StandIn {
     private final int rows;
     private final int cols;
     private final boolean symmetric;
+    private final double leaningShare;
     private final Map<SiteId, Object> digests = new ConcurrentHashMap<>();
     private final SortedMap<SiteId, TableMargins> margins = new TreeMap<>();
     private final List<LikelySizes> diagonals = new ArrayList<>();
@@ -46,6 +47,7 @@ public final class TableSum implements Answer.StandIn {
         rows = moments.resultRows();
         cols = moments.resultCols();
         symmetric = moments.symmetric();
+        leaningShare = LikelySizes.leaningShareOf(moments);
     }
 
     /** The doubles that it holds for so many sites, at most. */
@@ -122,6 +124,7 @@ public final class TableSum implements Answer.StandIn {
         if (symmetric && heaviest.weight() == Math.rint(heaviest.weight())) {
             likely.add(LikelySizes.over(diagonals, Math::max));
         }
+        int firstTold = likely.size();
         if (margins.values().stream().anyMatch(site -> site.sizes().isPresent())) {
             double[] told = new double[rows * cols];
             margins.values().forEach(site -> site.addToldSizes(told));
@@ -137,7 +140,11 @@ public final class TableSum implements Answer.StandIn {
         Total total = cells.total(likely);
         // A diagonal tells the sizes of balanced columns by itself.
         Total told = symmetric ? new Total(total.sum(), total.magnitudes()) : total.withAllBalances();
+        Total repeated = told.ofTermsThatMayRepeat(datasetRows, likely)
+                .ofToldTermsThatMayRepeat(datasetRows, likely.subList(firstTold, likely.size()));
         return new Combined.Tabled(
-                heaviest.leftPivot(), heaviest.rightPivot(), told.ofTermsThatMayRepeat(datasetRows, likely));
+                heaviest.leftPivot(),
+                heaviest.rightPivot(),
+                symmetric ? repeated.roundedAtLeastAt(LikelySizes.ofLeaningTerms(diagonals, leaningShare)) : repeated);
     }
 }
