@@ -152,6 +152,8 @@ final class LinkCalls implements AutoCloseable {
                             .setLink(LinkWire.Offer.newBuilder()
                                     .setVersion(served.getLast())
                                     .addAllEarlier(served.subList(0, served.size() - 1))
+                                    .putAllTables(linking.withTables(terms.versions, terms.policy::admits)
+                                            .tables())
                                     .setIsPrivate(sharing == Sharing.PRIVATE)
                                     .setTerms(termsOfRanges(
                                             terms.policy, site.policy().approvals())))

@@ -107,9 +107,11 @@ final class LinkHost implements AutoCloseable {
     }
 
     private static LenderVersions versionsIn(LinkWire.Offer offer) {
-        return new LenderVersions(Stream.concat(offer.getEarlierList().stream(), Stream.of(offer.getVersion()))
-                .map(name -> new DataVersion(name).whole())
-                .toList());
+        return new LenderVersions(
+                Stream.concat(offer.getEarlierList().stream(), Stream.of(offer.getVersion()))
+                        .map(name -> new DataVersion(name).whole())
+                        .toList(),
+                offer.getTablesMap());
     }
 
     private void deleteRanges(LinkSession lender) throws IOException {

@@ -84,7 +84,7 @@ final class BookChange {
      */
     List<Part> recordedIn(Publication next, Optional<String> lack) throws IOException {
         List<Part> parts = partsIn(next);
-        if (whole.turnover.kind() == Kind.ALL_NEW) {
+        if (whole.turnover.kind() == Kind.ALL_NEW && lack.isEmpty()) {
             return parts.stream().map(part -> part.with(RowHistory.FIRST)).toList();
         }
         Map<String, List<Cover>> covers = new HashMap<>();

@@ -60,6 +60,10 @@ record LinkedRange(StoreSettings settings, TableDirectory directory, TableImport
                 + (link.isList() ? "@people" : ""));
     }
 
+    static boolean isListOf(Part range, Part list) {
+        return list.people().isList() && list.dataset().name().equals(range.dataset() + "@people");
+    }
+
     /** The same table, with the same history. */
     static Part movedTo(int slot, Part part) {
         People people = part.people().inSlot(slot);

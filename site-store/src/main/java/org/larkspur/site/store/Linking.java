@@ -3,7 +3,10 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -147,7 +150,8 @@ public final class Linking {
                         throw new IOException("the site has published other people during the private match");
                     }
                     RangeSlots own = slotsOf(dataset, lent.lender());
-                    List<Part> made = ranges.make(source, lent, own.slotFor(lent.version(), lenders), borrowers);
+                    List<Part> made = ranges.make(
+                            source, lent.in(lent.version(), lenders), own.slotFor(lent.version(), lenders), borrowers);
                     return judged(served, dataset, own.with(made, lenders).parts(), erasure);
                 },
                 erasure);
@@ -162,9 +166,25 @@ public final class Linking {
         return new LenderVersions(versions.inService().reversed());
     }
 
+    /** The same versions, with names for the tables of the datasets that the partner may know of. They tell nothing of the rows. */
+    public LenderVersions withTables(LenderVersions lent, Predicate<DatasetName> isAdmitted) throws IOException {
+        Map<String, String> tables = new HashMap<>();
+        for (Publication version : versions.publications()) {
+            for (Part part : version.ownParts()) {
+                if (lent.served().contains(version.version()) && isAdmitted.test(part.dataset())) {
+                    tables.put(
+                            LenderVersions.keyOf(version.version(), part.dataset()),
+                            HexFormat.of()
+                                    .formatHex(secretFor("table " + part.table().hex()), 0, 12));
+                }
+            }
+        }
+        return new LenderVersions(lent.served(), tables);
+    }
+
     /** The lender's versions for which one of this site's datasets needs a range, in the order in which to link them. */
     public List<DataVersion> lacking(DatasetName dataset, SiteId lender, DatasetName follows, LenderVersions lenders) {
-        return slotsOf(dataset, lender).lacking(follows, lenders);
+        return slotsOf(dataset, lender).lacking(follows, lenders, new WithdrawnRanges(settings).has(dataset, lender));
     }
 
     /** Gives up the ranges for versions that the lender has erased, or needs for no view any more. */
@@ -197,7 +217,9 @@ public final class Linking {
         folder.dropListsOf(lender, Optional.empty());
         for (Part source : versions.publications().getLast().ownParts()) {
             Erasure erasure = Erasure.ofRanges(source.dataset(), lender);
-            if (!slotsOf(source.dataset(), lender).parts().isEmpty()) {
+            Optional<Part> latest = slotsOf(source.dataset(), lender).latest();
+            if (latest.isPresent()) {
+                new WithdrawnRanges(settings).note(latest.get());
                 publish.the(
                         () -> versions.publications().getLast().parts().stream()
                                 .filter(part -> part.people().isRangeOf(source.dataset()) && !erasure.reaches(part))

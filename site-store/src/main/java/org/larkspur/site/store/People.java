@@ -28,8 +28,19 @@ public record People(int rowsPerPerson, Optional<Link> link) {
      *
      * @param follows the lender's dataset
      * @param matchedWith names the partner's people at the time of a private match. Empty if the lender named every borrower
+     * @param table see {@link LenderVersions#tables}
      */
-    public record Lent(SiteId lender, DatasetName follows, DataVersion version, KeyDigest keys, String matchedWith) {}
+    public record Lent(
+            SiteId lender, DatasetName follows, DataVersion version, KeyDigest keys, String matchedWith, String table) {
+        public Lent(SiteId lender, DatasetName follows, DataVersion version, KeyDigest keys, String matchedWith) {
+            this(lender, follows, version, keys, matchedWith, "");
+        }
+
+        /** The same rows, as those of that version. */
+        Lent in(DataVersion served, LenderVersions versions) {
+            return new Lent(lender, follows, served, keys, matchedWith, versions.tableOf(served, follows));
+        }
+    }
 
     /**
      * Of the two tables that a partner keeps for one lender: see {@link LinkedRange}.
@@ -95,6 +106,13 @@ public record People(int rowsPerPerson, Optional<Link> link) {
                 link.map(own -> new Link(own.dataset, own.lent, own.isList, true, own.rowsPerPersonInAll, own.slot)));
     }
 
+    People with(Lent lent) {
+        return new People(
+                rowsPerPerson,
+                link.map(
+                        own -> new Link(own.dataset, lent, own.isList, own.isStale, own.rowsPerPersonInAll, own.slot)));
+    }
+
     People inSlot(int slot) {
         return new People(
                 rowsPerPerson,
@@ -127,7 +145,8 @@ public record People(int rowsPerPerson, Optional<Link> link) {
                 new KeyDigest(
                         json.required("keys_high").asLong(),
                         json.required("keys_low").asLong()),
-                json.required("matched_with").asText());
+                json.required("matched_with").asText(),
+                json.path("table").asText());
         return new People(
                 rows,
                 Optional.of(new Link(
@@ -149,6 +168,7 @@ public record People(int rowsPerPerson, Optional<Link> link) {
                         .put("keys_high", own.lent.keys.high())
                         .put("keys_low", own.lent.keys.low())
                         .put("matched_with", own.lent.matchedWith)
+                        .put("table", own.lent.table)
                         .put("is_list", own.isList)
                         .put("is_stale", own.isStale)
                         .put("rows_per_person_in_all", own.rowsPerPersonInAll)

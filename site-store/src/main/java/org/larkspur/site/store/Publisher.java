@@ -79,15 +79,15 @@ record Publisher(
                 terms,
                 versions,
                 known);
-        Optional<String> tooFew = last.isEmpty()
-                ? Optional.empty()
-                : new VersionRule(archive, directory, restorer, settings, terms).objectionTo(last.get(), next, erasure);
+        VersionRule history = new VersionRule(archive, directory, restorer, settings, terms);
+        Optional<String> tooFew = last.isEmpty() ? Optional.empty() : history.objectionTo(last.get(), next, erasure);
+        List<Part> nearCopies = last.isEmpty() ? List.of() : history.nearCopiesIn(last.get(), next, erasure);
         requireNo(tooFew.filter(_ -> !rule.mayWait(next)));
         new CopyRule(settings, directory).check(last, next);
         new CatalogLimit(settings.site(), directory).check(next);
         List<DatasetChange> changes = DatasetChange.between(stored, next, directory, restorer);
         drops.check(changes);
-        ServingRule.Ruling ruling = rule.judge(next, erasure, wasServed);
+        ServingRule.Ruling ruling = rule.judge(next, erasure, nearCopies, wasServed);
         Optional<String> lack = ruling.lack().or(() -> tooFew);
         requireNo(lack.filter(_ -> !rule.mayWait(next)));
 
@@ -97,7 +97,7 @@ record Publisher(
             held.add(ruling.publication());
         } else if (erasure.isAny()) {
             // Only other datasets can lack anything, and they go on waiting.
-            held.add(rule.judge(erased(last.orElseThrow(), next, erasure), erasure, true)
+            held.add(rule.judge(erased(last.orElseThrow(), next, erasure), erasure, nearCopies, true)
                     .publication());
         }
         List<Part> written = new ArrayList<>(delivered);

@@ -1,7 +1,10 @@
 package org.larkspur.site.store;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,8 +33,14 @@ record RangeSlots(List<Part> parts, boolean mayHaveMissedOne) {
                 terms.isUnheard(lender));
     }
 
-    /** The versions that are still to be linked, oldest first. One that was passed over stays so, since ranges only go forward. */
-    List<DataVersion> lacking(DatasetName follows, LenderVersions versions) {
+    /**
+     * The versions that are still to be linked, oldest first. One that was passed over stays so, since ranges only go forward: the rows
+     * that came after it would count as new a second time.
+     *
+     * @param wasWithdrawn whether the partner has once deleted this lender's ranges
+     */
+    List<DataVersion> lacking(DatasetName follows, LenderVersions versions, boolean wasWithdrawn) {
+        boolean mayHaveHadLater = parts.isEmpty() ? wasWithdrawn : hasErasedRows(versions);
         List<DataVersion> lacking = new ArrayList<>();
         boolean hasLater = false;
         for (DataVersion version : versions.served().reversed()) {
@@ -40,9 +49,15 @@ record RangeSlots(List<Part> parts, boolean mayHaveMissedOne) {
             if (range.map(People.Link::isStale).orElse(!hasLater)) {
                 lacking.addFirst(version);
             }
-            hasLater |= range.isPresent();
+            hasLater |= range.isPresent() || mayHaveHadLater;
         }
         return lacking;
+    }
+
+    Optional<Part> latest() {
+        return parts.stream()
+                .filter(part -> slotOf(part) == 0 && !part.people().isList())
+                .findAny();
     }
 
     /** Where the range for that version belongs. */
@@ -69,13 +84,37 @@ record RangeSlots(List<Part> parts, boolean mayHaveMissedOne) {
     /** Without the ranges that no job can use any more. The latest stays, but after an erasure no job sees it. */
     RangeSlots following(LenderVersions versions) {
         return new RangeSlots(
-                parts.stream()
+                renamed(versions).stream()
                         .filter(part -> slotOf(part) == 0 || isNeeded(part, versions))
                         .map(part -> isErased(part, versions)
                                 ? part.with(part.people().stale())
                                 : part)
                         .toList(),
                 mayHaveMissedOne);
+    }
+
+    /** An erasure gives all of a lender's versions new names. A range of rows that it has not changed goes on under the new one. */
+    private List<Part> renamed(LenderVersions versions) {
+        List<DataVersion> free = new ArrayList<>(versions.served().reversed());
+        Map<Integer, People.Lent> bySlot = new HashMap<>();
+        for (Part range : parts.stream()
+                .filter(part -> !part.people().isList())
+                .sorted(Comparator.comparingInt(RangeSlots::slotOf))
+                .toList()) {
+            People.Lent lent = linkOf(range).lent();
+            Optional<DataVersion> same = free.stream()
+                    .filter(version -> isErased(range, versions)
+                            ? !lent.table().isEmpty() && lent.table().equals(versions.tableOf(version, lent.follows()))
+                            : version.equals(lent.version()))
+                    .findFirst();
+            same.ifPresent(free::remove);
+            bySlot.put(
+                    slotOf(range),
+                    same.map(version -> lent.in(version, versions)).orElse(lent));
+        }
+        return parts.stream()
+                .map(part -> part.with(part.people().with(bySlot.get(slotOf(part)))))
+                .toList();
     }
 
     boolean hasErasedRows(LenderVersions versions) {

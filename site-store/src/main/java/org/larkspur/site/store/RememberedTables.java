@@ -45,6 +45,14 @@ record RememberedTables(Path folder, VersionArchive archive) {
         OrphanedFiles.delete(folder, wanted);
     }
 
+    void mendLists() throws IOException {
+        for (Publication.Part part : archive.history()) {
+            if (Files.notExists(archive.waiver(part.table()))) {
+                mendList(part.table());
+            }
+        }
+    }
+
     void mendList(TableId table) throws IOException {
         mend(archive.list(table), file -> SegmentList.read(file, table).isPresent());
     }

@@ -3,10 +3,12 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DatasetName;
@@ -46,11 +48,16 @@ record ServingRule(
     /**
      * A book that lacks cover makes the version wait. If the erasure reaches that book, it is closed instead.
      *
+     * @param nearCopies the erased tables that differ in only a few rows from one before the last. Their rows were served before, so
+     *     none counts as new
      * @param wasServed the site has served this version before, and has lost the record. It then waits for nothing
      */
-    Ruling judge(Publication next, Erasure erasure, boolean wasServed) throws IOException {
+    Ruling judge(Publication next, Erasure erasure, List<Part> nearCopies, boolean wasServed) throws IOException {
         Map<DatasetName, Part> recorded = new HashMap<>();
-        next.parts().forEach(part -> recorded.put(part.dataset(), hasMoved(part) ? part : part.with(RowHistory.FIRST)));
+        for (Part part : next.parts()) {
+            recorded.put(part.dataset(), hasMoved(part) ? part : asFirst(part));
+        }
+        Set<DatasetName> withoutArrivals = new HashSet<>();
         Map<BookChange, Optional<String>> changes = new LinkedHashMap<>();
         for (List<Part> parts : booksOf(next)) {
             List<DatasetName> datasets = parts.stream().map(Part::dataset).toList();
@@ -89,12 +96,19 @@ record ServingRule(
                 if (lack.isPresent() && !own.isAny() && !wasServed) {
                     return new Ruling(next, lack.map(why -> "%s has %s".formatted(namesOf(datasets), why)));
                 }
+                if (parts.stream().anyMatch(part -> nearCopies.stream().anyMatch(near -> isOfOneTable(part, near)))) {
+                    lack = Optional.of("it differs from an earlier version in too few rows");
+                    withoutArrivals.addAll(datasets);
+                }
                 changes.put(change, lack.filter(_ -> own.isAny()));
             }
         }
         for (BookChange change : changes.keySet()) {
             change.recordedIn(next, changes.get(change)).forEach(part -> recorded.put(part.dataset(), part));
         }
+        String noArrivals = RowHistory.ofRewrite(List.of()).text();
+        withoutArrivals.forEach(
+                dataset -> recorded.compute(dataset, (_, part) -> part.with(noArrivals, part.covers())));
         return new Ruling(
                 new Publication(
                         next.version(),
@@ -102,6 +116,21 @@ record ServingRule(
                                 .map(part -> withBeside(recorded.get(part.dataset()), next, erasure))
                                 .toList()),
                 Optional.empty());
+    }
+
+    /** Its record unless the last version has its dataset too. */
+    private Part asFirst(Part part) throws IOException {
+        boolean isNewRange = part.people().link().isPresent()
+                && !part.people().isList()
+                && last().part(part.dataset()).isEmpty();
+        return isNewRange && needsApprovals(part)
+                ? new WithdrawnRanges(settings).recorded(part)
+                : part.with(RowHistory.FIRST);
+    }
+
+    /** A range and its list of people stand for the same rows. */
+    private static boolean isOfOneTable(Part part, Part other) {
+        return part.dataset().equals(other.dataset()) || LinkedRange.isListOf(part, other);
     }
 
     private Part withBeside(Part part, Publication next, Erasure erasure) {
@@ -182,10 +211,9 @@ record ServingRule(
                 .findFirst();
     }
 
-    /** Tables of different versions make a book that was never served. */
+    /** Tables of different versions make a book that was never served. One that an erasure closed comes back closed. */
     private boolean wereServedTogether(List<Part> parts) {
-        if (parts.stream()
-                .anyMatch(part -> knownAs(part).filter(old -> !old.isClosed()).isEmpty())) {
+        if (parts.stream().anyMatch(part -> knownAs(part).isEmpty())) {
             return false;
         }
         return parts.size() == 1

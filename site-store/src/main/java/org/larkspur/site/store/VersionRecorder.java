@@ -127,9 +127,7 @@ final class VersionRecorder {
         for (Publication version : ready.held().subList(0, ready.held().size() - 1)) {
             earlier.put(version, snapshots.of(version, versions));
         }
-        for (Part part : archive.history()) {
-            new RememberedTables(settings, archive).mendList(part.table());
-        }
+        new RememberedTables(settings, archive).mendLists();
         // While a remembered table has no list, all fingerprints would stay, the erased ones too.
         Predicate<Part> isRemembered = part -> next.parts().contains(part)
                 || (!ready.erasure().reaches(part)
@@ -224,6 +222,8 @@ final class VersionRecorder {
                 files.update(listed);
             }
             directory.keepOnly(parts, served.isEmpty() ? unlisted : lists);
+            // An old mark disk lacks some lists, and would keep all its fingerprints, erased ones too.
+            new RememberedTables(settings, archive).mendLists();
             archive.keepOnly(parts, lists);
             if (!served.isEmpty()) {
                 new RememberedTables(settings, archive).keepUpWith(lists);

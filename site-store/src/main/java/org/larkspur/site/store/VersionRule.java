@@ -3,6 +3,7 @@ package org.larkspur.site.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.larkspur.algebra.catalog.Column;
 import org.larkspur.algebra.catalog.Schema;
 import org.larkspur.gate.Rules;
@@ -65,6 +67,28 @@ final class VersionRule {
         }
         requireWaivers();
         return Optional.empty();
+    }
+
+    /** Among the tables that an erasure reaches, those that are too close to one before the last. A lost one is passed over. */
+    List<Publication.Part> nearCopiesIn(Publication last, Publication next, Erasure erasure) throws IOException {
+        List<Publication.Part> near = new ArrayList<>();
+        for (Publication.Part before :
+                archive.history().stream().filter(erasure::reaches).toList()) {
+            Optional<TableId> served = last.part(before.dataset()).map(Publication.Part::table);
+            Optional<Publication.Part> after = next.part(before.dataset());
+            if (after.isPresent()
+                    && Stream.of(Optional.of(before.table()), served, after.map(Publication.Part::table))
+                                    .distinct()
+                                    .count()
+                            == 3) {
+                try {
+                    compare(before, directory.table(after.get().table()));
+                } catch (FewChanges _) {
+                    near.add(after.get());
+                }
+            }
+        }
+        return near;
     }
 
     /** The segments that both tables have are not read. */

@@ -5,9 +5,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.protocol.disk.Durable;
+import org.larkspur.site.boundary.LoggedLinks;
 import org.larkspur.site.store.LendersTerms;
 import org.larkspur.site.store.OrphanedFiles;
+import org.larkspur.site.store.RangeKeepers;
 import org.larkspur.site.store.StoreSettings;
 
 /**
@@ -21,6 +24,15 @@ final class CountErasures {
     static void run(StoreSettings settings) throws IOException {
         Path marks = settings.archiveFolder();
         Files.deleteIfExists(marks.resolve("last-erasure"));
+        // A lender that has withdrawn since must still have its ranges deleted.
+        for (Path log : settings.logFolders().stream()
+                .filter(Files::isDirectory)
+                .limit(1)
+                .toList()) {
+            for (SiteId partner : LoggedLinks.peersIn(log)) {
+                new RangeKeepers(settings).add(partner);
+            }
+        }
         if (Files.isDirectory(marks.resolve(LendersTerms.FOLDER))
                 && Files.notExists(marks.resolve(LendersTerms.UNHEARD))) {
             Durable.move(marks.resolve(LendersTerms.FOLDER), marks.resolve(LendersTerms.UNHEARD));

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
+import org.larkspur.site.boundary.BoundaryLog;
+import org.larkspur.site.boundary.Release;
 import org.larkspur.site.store.Declarations;
 import org.larkspur.site.store.LenderVersions;
 import org.larkspur.site.store.OrphanedFiles;
@@ -88,6 +90,20 @@ class CountErasuresTest implements Declarations {
 
             store.publish(PublishRequest.of(loans(1, 800), PublishRequest.Mode.REPLACE_WITH_DROPS));
             assertThat(rowsByTerm(store)).isEqualTo(599);
+        }
+    }
+
+    @Test
+    void aLenderFindsInItsLogThePartnersThatItMustTellOfAWithdrawal() throws IOException {
+        try (BoundaryLog log = BoundaryLog.open(NORTH, root.resolve("north/log"), root.resolve("north/log-copy"))) {
+            log.append(List.of(
+                            Release.control("credit", Release.LINK_OPT_IN, new byte[0]),
+                            Release.control("phones", "keep-alive", new byte[0])))
+                    .join();
+        }
+        try (SiteStore store = open("north")) {
+            assertThat(store.linking().keepers().has(new SiteId("credit"))).isTrue();
+            assertThat(store.linking().keepers().has(new SiteId("phones"))).isFalse();
         }
     }
 
@@ -166,7 +182,7 @@ class CountErasuresTest implements Declarations {
                         secret,
                         () -> 50,
                         Duration.ZERO,
-                        List.of(),
+                        Stream.of(own.resolve("log")).filter(Files::exists).toList(),
                         () -> true,
                         "",
                         true,

@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import org.larkspur.algebra.catalog.RowAlignment;
@@ -39,6 +40,9 @@ final class DrawnConsortium implements AutoCloseable {
     private final Set<Long> erasedScores = new HashSet<>();
     /** The hashes of the borrowers that the lenders have erased or withdrawn, as far as the partner has heard. */
     private final Map<DrawnLender, Set<Long>> unlent = new HashMap<>();
+
+    /** Each as its people's scores. */
+    private final Set<Set<Double>> servedRanges = new HashSet<>();
 
     private final List<String> steps = new ArrayList<>();
     private SiteStore partner;
@@ -86,12 +90,16 @@ final class DrawnConsortium implements AutoCloseable {
     private void draw(DrawnLender lender) throws IOException {
         switch (random.nextInt(20)) {
             case 0, 1 -> take(lender.id + " goes back", lender::goBack);
-            case 2, 3 -> take(lender.id + " erases a loan", lender::eraseALoan);
-            case 4 -> take(lender.id + " erases a card", () -> lender.addCards(true));
+            case 2, 3 -> take(lender.id + " erases a loan", () -> {
+                forgetEarlierRanges();
+                lender.eraseALoan();
+            });
+            case 4 -> take(lender.id + " erases a card", () -> eraseCard(lender));
             case 5 -> take(lender.id + " adds cards", () -> lender.addCards(false));
             case 6 -> take(lender.id + " adds many", lender::addMany);
             case 7 -> take(lender.id + " withdraws", () -> withdraw(lender));
             case 8 -> take("new scores", this::refresh);
+            case 10, 11 -> take(lender.id + " takes back a wrong export", lender::publishAndTakeBack);
             case 9 -> take("the partner erases", this::erasePerson);
             default -> take(lender.id + " rolls", lender::roll);
         }
@@ -170,10 +178,36 @@ final class DrawnConsortium implements AutoCloseable {
     private void erasePerson() throws IOException {
         long person = scores.tailMap(lenders.get(random.nextInt(2)).firstKey + random.nextInt(200))
                 .firstKey();
+        forgetEarlierRanges();
         scores.remove(person);
         erasedScores.add(person);
         erasedScores.addAll(pastScores.get(person));
         partner.erase(Map.of(BUREAU, rowsOf(scores)));
+    }
+
+    private void eraseCard(DrawnLender lender) throws IOException {
+        link(lender);
+        Set<DrawnLender.Export> joined = joinedExportsOf(lender);
+        forgetEarlierRanges();
+        lender.addCards(true);
+        link(lender);
+        assertThat(joinedExportsOf(lender))
+                .as("another dataset's erasure ends no join, and opens none")
+                .isEqualTo(joined);
+    }
+
+    private Set<DrawnLender.Export> joinedExportsOf(DrawnLender lender) {
+        Set<DrawnLender.Export> joined = new HashSet<>();
+        for (DataVersion version : lender.site.store.inService()) {
+            try (Pin pin = lender.site.store.pin(version).orElseThrow()) {
+                if (rangeOf(lender, version)
+                        .filter(range -> range.changes(Changes.WHOLE).isServed())
+                        .isPresent()) {
+                    joined.add(lender.exportIn(pin.snapshot()));
+                }
+            }
+        }
+        return joined;
     }
 
     private void withdraw(DrawnLender lender) throws IOException {
@@ -186,7 +220,7 @@ final class DrawnConsortium implements AutoCloseable {
     /** As the two sites do on a call. */
     private void link(DrawnLender lender) throws IOException {
         Linking own = lender.site.store.linking();
-        LenderVersions versions = own.toLend();
+        LenderVersions versions = own.withTables(own.toLend(), _ -> true);
         partner.linking().follow(lender.id, versions);
         Set<DataVersion> refused = new HashSet<>();
         while (true) {
@@ -249,10 +283,33 @@ final class DrawnConsortium implements AutoCloseable {
                                     assertThat(DrawnLender.cellsOf(range)).isEqualTo(leftJoin));
                 }
             }
+            joinedExportsOf(lender).forEach(this::checkFarFromEarlierRanges);
             assertThat(rangesWith(unlent.getOrDefault(lender, Set.of()))).isEmpty();
         }
         assertThat(Traces.in(List.of(disks.state(), disks.marks()), erasedScores, _ -> true))
                 .isEmpty();
+    }
+
+    /** As the partner does with an erasure: see {@code LinkingTest} for the leak that this leaves. */
+    private void forgetEarlierRanges() {
+        servedRanges.clear();
+        for (DrawnLender lender : lenders) {
+            DrawnLender.Export current = lender.exportIn(lender.site.store.current());
+            joinedExportsOf(lender).stream().filter(current::equals).forEach(this::checkFarFromEarlierRanges);
+        }
+    }
+
+    private void checkFarFromEarlierRanges(DrawnLender.Export export) {
+        Set<Double> found = export.rows.keySet().stream()
+                .filter(scores::containsKey)
+                .map(scores::get)
+                .collect(Collectors.toSet());
+        for (Set<Double> earlier : servedRanges.add(found) ? servedRanges : Set.<Set<Double>>of()) {
+            long common = found.stream().filter(earlier::contains).count();
+            assertThat(found.size() + earlier.size() - 2 * common)
+                    .as("the people in whom two served ranges differ")
+                    .isNotIn(1L, 2L);
+        }
     }
 
     /** The sorted copy of the partner's own rows has those people, whoever lends to them. */

@@ -79,6 +79,9 @@ final class DrawnLender implements AutoCloseable {
     private final Set<Long> erasedCards = new HashSet<>();
     private Export stored;
     private Export served;
+    /** The one that was served before, which may have been withdrawn. */
+    private Export replaced;
+
     private DataVersion current;
     private LocalDate today = LocalDate.of(2025, 1, 1);
     private long nextKey;
@@ -157,6 +160,16 @@ final class DrawnLender implements AutoCloseable {
         }
     }
 
+    /** The export moves every view, perhaps after a month in which some had to wait. */
+    void publishAndTakeBack() throws IOException {
+        roll();
+        check();
+        Export right = served;
+        addMany();
+        check();
+        publish(right, false);
+    }
+
     void goBack() throws IOException {
         List<Export> earlier = List.copyOf(served.follows);
         if (!earlier.isEmpty()) {
@@ -167,7 +180,12 @@ final class DrawnLender implements AutoCloseable {
     /** The loan may have left before. */
     void eraseALoan() throws IOException {
         long key = random.nextLong(firstKey, nextKey);
-        SortedMap<Long, double[]> book = random.nextBoolean() ? nextMonth() : new TreeMap<>(stored.rows);
+        SortedMap<Long, double[]> book = switch (random.nextInt(3)) {
+            case 0 -> nextMonth();
+            case 1 -> new TreeMap<>(stored.rows);
+            default ->
+                new TreeMap<>((replaced.rows.keySet().stream().anyMatch(erased::contains) ? stored : replaced).rows);
+        };
         book.remove(key);
         erased.add(key);
         pinned.clear();
@@ -211,6 +229,7 @@ final class DrawnLender implements AutoCloseable {
         stored = export;
         Export before = served;
         served = exportIn(site.store.current());
+        replaced = erases || replaced == null ? served : served.equals(before) ? replaced : before;
         if (!served.equals(before) && !before.follows.contains(served)) {
             served.follows.addAll(before.follows);
             served.follows.add(before);

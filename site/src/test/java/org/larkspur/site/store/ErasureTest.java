@@ -74,6 +74,24 @@ class ErasureTest {
         assertThat(site.rowsFor()).isEqualTo(3000);
     }
 
+    @Test
+    void aWithdrawnExportLessOneLoanClosesTheBookAndItsLoansAreNotNew() throws IOException {
+        site.start(book);
+        add(1000);
+        site.publish(book);
+        site.publish(book.headMap(FIRST + 2000));
+
+        book.remove(FIRST + 2500);
+        site.store.erase(Map.of(Disks.LOANS, RollingSite.sourceOf(book)));
+        add(60).values().forEach(row -> row[RollingSite.BAD] = 0);
+        site.publish(book);
+        assertThat(site.state()).contains("whole book: closed");
+
+        add(1000);
+        site.publish(book);
+        assertThat(site.state()).contains("whole book: serving");
+    }
+
     /** The loan has left before, so the erasure changes no row. */
     @ParameterizedTest
     @ValueSource(strings = {"marks", "state"})

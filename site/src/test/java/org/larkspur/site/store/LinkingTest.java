@@ -1,5 +1,6 @@
 package org.larkspur.site.store;
 
+import org.larkspur.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.site.store.Borrowers.BUREAU;
@@ -341,6 +342,60 @@ class LinkingTest {
             store.erase(fewer);
             assertThat(Traces.in(both, traces, _ -> true)).isEmpty();
         }
+    }
+
+    @Test
+    void afterAWithdrawalOnlyTheSameRangeIsServedAtOnce() throws IOException {
+        needsApprovals = true;
+        SiteId north = new SiteId("north");
+        try (SiteStore store = SiteStore.open(settings(), Map.of(BUREAU, withFlag(3000, 0)))) {
+            link(store, "north", IntStream.range(0, 1000));
+            link(store, "north", IntStream.range(0, 1200));
+            store.linking().deleteRangesOf(north);
+            link(store, "north", IntStream.range(0, 1200));
+            assertThat(isServedIn(store)).isTrue();
+            assertThat(historyIn(store).batches()).containsExactly(0L, 1000L);
+
+            for (int times = 0; times < 2; times++) {
+                store.linking().deleteRangesOf(north);
+                link(store, "north", IntStream.range(1, 1200));
+                assertThat(isServedIn(store)).isFalse();
+            }
+            link(store, "north", IntStream.range(1, 1400));
+            assertThat(isServedIn(store)).isTrue();
+        }
+    }
+
+    @Test
+    void goingBackToARangeThatAnErasureClosedLeavesItClosed() throws IOException {
+        needsApprovals = true;
+        try (SiteStore store = SiteStore.open(settings(), Map.of(BUREAU, Borrowers.rows(IntStream.range(0, 3000), person -> person)))) {
+            link(store, "north", IntStream.range(0, 1000));
+            store.erase(Map.of(BUREAU, Borrowers.rows(IntStream.range(1, 3000), person -> person)));
+            link(store, "north", IntStream.range(200, 1300));
+            assertThat(isServedIn(store)).isTrue();
+
+            link(store, "north", IntStream.range(0, 1000));
+            assertThat(isServedIn(store)).isFalse();
+        }
+    }
+
+    @Test
+    @KnownIssue(value = "LK30: an erasure forgets the earlier versions of its own dataset and ranges", symptom = "the first range less one person is served")
+    void goingBackBeyondAnErasureDoesNotGiveTheErasedRow() throws IOException {
+        needsApprovals = true;
+        try (SiteStore store = SiteStore.open(settings(), Map.of(BUREAU, Borrowers.rows(IntStream.range(0, 3000), person -> person)))) {
+            link(store, "north", IntStream.range(0, 1000));
+            link(store, "north", IntStream.range(200, 1300));
+            store.erase(Map.of(BUREAU, Borrowers.rows(IntStream.range(1, 3000), person -> person)));
+
+            link(store, "north", IntStream.range(0, 1000));
+            assertThat(isServedIn(store)).as("the first range less one person is served").isFalse();
+        }
+    }
+
+    private static boolean isServedIn(SiteStore store) {
+        return store.current().tables().get(BUREAU).changes(Changes.WHOLE).isServed();
     }
 
     @Test
