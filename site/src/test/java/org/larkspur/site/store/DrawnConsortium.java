@@ -90,10 +90,11 @@ final class DrawnConsortium implements AutoCloseable {
     private void draw(DrawnLender lender) throws IOException {
         switch (random.nextInt(20)) {
             case 0, 1 -> take(lender.id + " goes back", lender::goBack);
-            case 2, 3 -> take(lender.id + " erases a loan", () -> {
-                forgetEarlierRanges();
-                lender.eraseALoan();
-            });
+            case 2, 3 ->
+                take(lender.id + " erases a loan", () -> {
+                    forgetEarlierRanges();
+                    lender.eraseALoan();
+                });
             case 4 -> take(lender.id + " erases a card", () -> eraseCard(lender));
             case 5 -> take(lender.id + " adds cards", () -> lender.addCards(false));
             case 6 -> take(lender.id + " adds many", lender::addMany);

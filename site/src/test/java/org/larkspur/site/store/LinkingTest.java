@@ -1,6 +1,5 @@
 package org.larkspur.site.store;
 
-import org.larkspur.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.site.store.Borrowers.BUREAU;
@@ -41,6 +40,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.protocol.LinkWire;
+import org.larkspur.testing.KnownIssue;
 
 class LinkingTest {
     private static final int[] NORTH = new Random(1).ints(2500, 0, 6000).toArray();
@@ -369,7 +369,8 @@ class LinkingTest {
     @Test
     void goingBackToARangeThatAnErasureClosedLeavesItClosed() throws IOException {
         needsApprovals = true;
-        try (SiteStore store = SiteStore.open(settings(), Map.of(BUREAU, Borrowers.rows(IntStream.range(0, 3000), person -> person)))) {
+        try (SiteStore store = SiteStore.open(
+                settings(), Map.of(BUREAU, Borrowers.rows(IntStream.range(0, 3000), person -> person)))) {
             link(store, "north", IntStream.range(0, 1000));
             store.erase(Map.of(BUREAU, Borrowers.rows(IntStream.range(1, 3000), person -> person)));
             link(store, "north", IntStream.range(200, 1300));
@@ -381,16 +382,21 @@ class LinkingTest {
     }
 
     @Test
-    @KnownIssue(value = "LK30: an erasure forgets the earlier versions of its own dataset and ranges", symptom = "the first range less one person is served")
+    @KnownIssue(
+            value = "LK30: an erasure forgets the earlier versions of its own dataset and ranges",
+            symptom = "the first range less one person is served")
     void goingBackBeyondAnErasureDoesNotGiveTheErasedRow() throws IOException {
         needsApprovals = true;
-        try (SiteStore store = SiteStore.open(settings(), Map.of(BUREAU, Borrowers.rows(IntStream.range(0, 3000), person -> person)))) {
+        try (SiteStore store = SiteStore.open(
+                settings(), Map.of(BUREAU, Borrowers.rows(IntStream.range(0, 3000), person -> person)))) {
             link(store, "north", IntStream.range(0, 1000));
             link(store, "north", IntStream.range(200, 1300));
             store.erase(Map.of(BUREAU, Borrowers.rows(IntStream.range(1, 3000), person -> person)));
 
             link(store, "north", IntStream.range(0, 1000));
-            assertThat(isServedIn(store)).as("the first range less one person is served").isFalse();
+            assertThat(isServedIn(store))
+                    .as("the first range less one person is served")
+                    .isFalse();
         }
     }
 
