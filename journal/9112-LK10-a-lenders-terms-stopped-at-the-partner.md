@@ -12,4 +12,4 @@ To refuse every job at such a partner would have been shorter, but would have st
 
 **Test.** `RowBasisTest.thePartnerObeysALendersThresholdAndScripts`, `LinkingTest.aLendersThresholdBindsItsRangeAndItsTermsCountOnlyWhileBothDisksAgree`, and `LinkTest.aLenderThatWithdrawsHasItsRangeDeletedOnceThePartnerIsBack`.
 
-**Cost.** A script on the partner's columns alone now needs each lender's approval too. The partner's own `segments` and `derived` still decide which of its columns may be tested. After a withdrawal the partner has nothing to compare a new range with, so only the lender's own rule holds that change.
+**Cost.** A script on the partner's columns alone now needs each lender's approval too. The partner's own `segments` and `derived` still decide which of its columns may be tested. After a withdrawal the partner has nothing to compare a new range with: see LK17.

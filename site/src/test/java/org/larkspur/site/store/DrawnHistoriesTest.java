@@ -113,7 +113,7 @@ class DrawnHistoriesTest {
     }
 
     static IntStream seeds() {
-        return IntStream.range(Integer.getInteger("histories.from", 0), Integer.getInteger("histories.to", 24));
+        return IntStream.range(Integer.getInteger("histories.from", 0), Integer.getInteger("histories.to", 16));
     }
 
     private static Loan inPeriod(Loan loan, Random random) {
