@@ -24,4 +24,4 @@ A lender that merely published meanwhile costs the partner its earlier versions 
 
 **A wrong guess.** That a partner's tags could simply be thrown away. Every lender's erasure is one at the partner too, and would cost it 0.2 ms for each of its people. They are filtered and carried over.
 
-**What remains.** The count is the site's, so an erasure in any dataset restarts every job at that site, and has its partner forget the history of its ranges. An erased dataset forgets its own history too (LK30). K76 is as it was.
+**What remains.** The count is the site's, so an erasure in any dataset restarts every job at that site. An erased dataset forgets its own history (LK30). K76 is as it was.

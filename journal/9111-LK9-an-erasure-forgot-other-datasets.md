@@ -6,8 +6,8 @@ Component: store. Status: current.
 
 **Cause.** The erasure was a flag for the whole publication, and its write kept only the new tables.
 
-**Fix.** An `Erasure` names its datasets, or one lender's ranges. All others keep their history, their waiting rows and the versions that answer their views: see [9100](9100-an-erasure-is-a-count-in-the-name.md). That also mends the first case of ST6, in which another dataset lost its copies of departed rows.
+**Fix.** An `Erasure` names its datasets, or one lender's ranges. All others keep their history, their waiting rows and the versions that answer their views: see [9100](9100-an-erasure-is-a-count-in-the-name.md). A lender also tells its partner which erasure last reached each dataset. Without that, a tester found, an erasure of cards made the partner forget the history of the range of loans. That also mends the first case of ST6, in which another dataset lost its copies of departed rows.
 
 **Test.** `ErasureTest.anotherDatasetKeepsItsHistoryItsViewsAndItsWaitingRows`, and `LinkingTest.aLendersErasureLeavesThePartnerTheHistoryOfEveryOtherRange`.
 
-**Cost.** The erased dataset still forgets its own history. A partner cannot tell which of a lender's datasets was erased, so it forgets that of the lender's range either way.
+**Cost.** The erased dataset still forgets its own history.

@@ -142,6 +142,7 @@ final class LinkCalls implements AutoCloseable {
 
     private void call(Terms terms) throws IOException {
         Sharing sharing = terms.policy.sharingWith(partner).orElseThrow();
+        LenderVersions offered = linking.withTables(terms.versions, terms.policy::admits);
         List<String> served =
                 terms.versions.served().stream().map(DataVersion::name).toList();
         try (LinkSession session =
@@ -152,8 +153,8 @@ final class LinkCalls implements AutoCloseable {
                             .setLink(LinkWire.Offer.newBuilder()
                                     .setVersion(served.getLast())
                                     .addAllEarlier(served.subList(0, served.size() - 1))
-                                    .putAllTables(linking.withTables(terms.versions, terms.policy::admits)
-                                            .tables())
+                                    .putAllTables(offered.tables())
+                                    .putAllErased(offered.erased())
                                     .setIsPrivate(sharing == Sharing.PRIVATE)
                                     .setTerms(termsOfRanges(
                                             terms.policy, site.policy().approvals())))

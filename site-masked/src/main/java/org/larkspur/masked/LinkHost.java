@@ -111,7 +111,8 @@ final class LinkHost implements AutoCloseable {
                 Stream.concat(offer.getEarlierList().stream(), Stream.of(offer.getVersion()))
                         .map(name -> new DataVersion(name).whole())
                         .toList(),
-                offer.getTablesMap());
+                offer.getTablesMap(),
+                offer.getErasedMap());
     }
 
     private void deleteRanges(LinkSession lender) throws IOException {

@@ -166,12 +166,14 @@ public final class Linking {
         return new LenderVersions(versions.inService().reversed());
     }
 
-    /** The same versions, with names for the tables of the datasets that the partner may know of. They tell nothing of the rows. */
+    /** The same versions, with what names the tables and the erasures of the datasets that the partner may know of. */
     public LenderVersions withTables(LenderVersions lent, Predicate<DatasetName> isAdmitted) throws IOException {
         Map<String, String> tables = new HashMap<>();
+        Map<String, Long> erased = new HashMap<>();
         for (Publication version : versions.publications()) {
             for (Part part : version.ownParts()) {
                 if (lent.served().contains(version.version()) && isAdmitted.test(part.dataset())) {
+                    erased.put(part.dataset().name(), publisher.archive().erasuresOf(part.dataset()));
                     tables.put(
                             LenderVersions.keyOf(version.version(), part.dataset()),
                             HexFormat.of()
@@ -179,7 +181,7 @@ public final class Linking {
                 }
             }
         }
-        return new LenderVersions(lent.served(), tables);
+        return new LenderVersions(lent.served(), tables, erased);
     }
 
     /** The lender's versions for which one of this site's datasets needs a range, in the order in which to link them. */

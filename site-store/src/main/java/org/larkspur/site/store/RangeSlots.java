@@ -103,7 +103,7 @@ record RangeSlots(List<Part> parts, boolean mayHaveMissedOne) {
                 .toList()) {
             People.Lent lent = linkOf(range).lent();
             Optional<DataVersion> same = free.stream()
-                    .filter(version -> isErased(range, versions)
+                    .filter(version -> lent.version().erasures() < version.erasures()
                             ? !lent.table().isEmpty() && lent.table().equals(versions.tableOf(version, lent.follows()))
                             : version.equals(lent.version()))
                     .findFirst();
@@ -122,7 +122,7 @@ record RangeSlots(List<Part> parts, boolean mayHaveMissedOne) {
     }
 
     private boolean isErased(Part part, LenderVersions versions) {
-        return versionOf(part).erasures() < versions.current().erasures()
+        return versions.hasErasedSince(versionOf(part), linkOf(part).lent().follows())
                 || (mayHaveMissedOne && !versions.served().contains(versionOf(part)));
     }
 

@@ -47,6 +47,11 @@ public final class VersionArchive {
         return versions.record().stored();
     }
 
+    /** The site's count of erasures as of the last that reached the dataset. */
+    long erasuresOf(DatasetName dataset) {
+        return versions.record().erased().getOrDefault(dataset.name(), 0L);
+    }
+
     /** The tables that were published lately, served or not. Only their fingerprints are kept. */
     List<Publication.Part> history() {
         return versions.record().tables();

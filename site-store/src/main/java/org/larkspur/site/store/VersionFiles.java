@@ -82,7 +82,7 @@ public final class VersionFiles {
         Durable.write(
                 archiveFolder.resolve(HISTORY),
                 CheckedJson.encode(new VersionRecord(
-                        first, earlier, List.of(), List.of(), publications, tables, List.of(), List.of())));
+                        first, earlier, List.of(), List.of(), publications, tables, List.of(), List.of(), Map.of())));
     }
 
     public static void requireKnownFormat(Path file, int format) throws IOException {

@@ -3,10 +3,13 @@ package org.larkspur.site.store;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.larkspur.algebra.id.DataVersion;
 import org.larkspur.protocol.codec.NumberedVersion;
@@ -21,6 +24,7 @@ import org.larkspur.protocol.codec.NumberedVersion;
  * @param tables those that were published lately, served or not, each dataset's latest first
  * @param retired those of the publications on which no new job may begin
  * @param waiting at most one: a later publication, which is stored but not served
+ * @param erased by dataset, the site's count of erasures as of the last that reached it
  */
 @JsonIgnoreProperties("appended") // A stored list may have hashes of files without keys, which nothing needs.
 record VersionRecord(
@@ -31,7 +35,8 @@ record VersionRecord(
         List<Publication> publications,
         List<Publication.Part> tables,
         List<DataVersion> retired,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Waiting> waiting) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Waiting> waiting,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> erased) {
     /** @param lack why, for the owner */
     record Waiting(Publication publication, String lack) {}
 
@@ -43,7 +48,8 @@ record VersionRecord(
             List.of(),
             List.of(),
             List.of(),
-            List.of());
+            List.of(),
+            Map.of());
 
     /** Each costs 16 bytes a row. */
     private static final int TABLES_REMEMBERED_PER_DATASET = 12;
@@ -56,6 +62,7 @@ record VersionRecord(
     VersionRecord {
         lastServed = Objects.requireNonNullElse(lastServed, List.of());
         waiting = Objects.requireNonNullElse(waiting, List.of());
+        erased = Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(erased, Map.of())));
     }
 
     /** Whether the latest publication is that one, or came after it. */
@@ -101,7 +108,7 @@ record VersionRecord(
         List<String> before = same ? earlier : latestAndEarlier(PUBLICATIONS_REMEMBERED);
         NumberedVersion numbered =
                 NumberedVersion.of(latest.number() + (same ? 0 : 1), current.version(), schemas, current.holdings());
-        return new VersionRecord(numbered, before, missed, lastServed, served, tables, retired, later)
+        return new VersionRecord(numbered, before, missed, lastServed, served, tables, retired, later, erased)
                 .remembering(served.getLast());
     }
 
@@ -121,7 +128,8 @@ record VersionRecord(
                 publications,
                 tables,
                 retired,
-                waiting);
+                waiting,
+                erased);
     }
 
     VersionRecord missing(Optional<NumberedVersion> seen) {
@@ -133,15 +141,24 @@ record VersionRecord(
                 publications,
                 tables,
                 retired,
-                waiting);
+                waiting,
+                erased);
     }
 
     VersionRecord listing(List<Publication> served, List<DataVersion> closed) {
-        return new VersionRecord(latest, earlier, missed, lastServed, served, tables, closed, waiting);
+        return new VersionRecord(latest, earlier, missed, lastServed, served, tables, closed, waiting, erased);
     }
 
     VersionRecord withTables(List<Publication.Part> history) {
-        return new VersionRecord(latest, earlier, missed, lastServed, publications, history, retired, waiting);
+        return new VersionRecord(latest, earlier, missed, lastServed, publications, history, retired, waiting, erased);
+    }
+
+    /** For a publication that is an erasure in these datasets. */
+    VersionRecord erasing(Stream<Publication.Part> reached) {
+        Map<String, Long> counts = new HashMap<>(erased);
+        reached.forEach(
+                part -> counts.put(part.dataset().name(), latest.version().erasures()));
+        return new VersionRecord(latest, earlier, missed, lastServed, publications, tables, retired, waiting, counts);
     }
 
     VersionRecord remembering(Publication publication) {

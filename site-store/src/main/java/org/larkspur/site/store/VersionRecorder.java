@@ -132,9 +132,13 @@ final class VersionRecorder {
         Predicate<Part> isRemembered = part -> next.parts().contains(part)
                 || (!ready.erasure().reaches(part)
                         && archive.listOf(part.table()).isPresent());
+        // The publication that the site lacks may have followed an erasure in any dataset.
+        boolean followsALoss = missed.get().isPresent();
         serve(next, ready.waiting(), Duration.ZERO, record -> {
             directory.spared().forget();
-            files.publish(record.listing(ready.held(), List.of())
+            files.publish(record.erasing(next.ownParts().stream()
+                            .filter(part -> followsALoss || ready.erasure().reaches(part)))
+                    .listing(ready.held(), List.of())
                     .withTables(record.tables().stream().filter(isRemembered).toList()));
         });
         guard.accept(() -> versions.replaceEarlier(earlier));

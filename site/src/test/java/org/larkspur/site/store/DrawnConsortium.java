@@ -189,9 +189,12 @@ final class DrawnConsortium implements AutoCloseable {
     private void eraseCard(DrawnLender lender) throws IOException {
         link(lender);
         Set<DrawnLender.Export> joined = joinedExportsOf(lender);
-        forgetEarlierRanges();
+        long before = partner.current().version().erasures();
         lender.addCards(true);
         link(lender);
+        assertThat(partner.current().version().erasures())
+                .as("the partner forgets nothing")
+                .isEqualTo(before);
         assertThat(joinedExportsOf(lender))
                 .as("another dataset's erasure ends no join, and opens none")
                 .isEqualTo(joined);
