@@ -18,5 +18,7 @@ Component: import. Status: current.
 `None` is now an empty borrower too, which is the reported case of ST14. Other placeholders, such as `unknown`, are still taken for one person.
 
 **Cost.** A borrower with marks between thousands now has another hash, so the lender and the partner must both publish again before they match. The changelog says so.
+An independent model-run test showed what follows if they do not: borrowers written `310 004 109` at both sites had matched, and 600 that were appended after the upgrade matched nobody, with no warning (WA21).
+A stored hash does not tell how its borrower was spelt, so no site can notice. Leaving such numbers as text would end that, and would bring back this bug, for good, wherever only one side writes them so.
 
 **Tests.** `BorrowerTest`, with 19 spellings.

@@ -18,5 +18,6 @@ The last was chosen, since it alone keeps both promises: no stranger's hash reac
 
 **What remains.** In a private match, a stranger to the partner's first linked dataset has a fold at each lender, and changes it on becoming known. Nothing could tie those rows together without naming the person.
 Rows that the partner lacks change their fold once, when their range is next linked. Until then a stored range keeps its positions.
+So a range that is made again is not the table that a partner of the earlier format remembers, and going back to an export from before the upgrade is refused (ST20). An independent model-run test found that.
 
 **Test.** `LinkTest.aPersonKeepsOneFoldWhenOtherLoansLeaveEvenIfThePartnerLacksThatPerson`, in both modes.

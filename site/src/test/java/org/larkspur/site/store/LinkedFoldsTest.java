@@ -1,6 +1,7 @@
 package org.larkspur.site.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.larkspur.site.store.Borrowers.BUREAU;
 
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +22,7 @@ import org.larkspur.algebra.id.DatasetName;
 import org.larkspur.algebra.id.SiteId;
 import org.larkspur.ingest.BorrowerHash;
 import org.larkspur.ingest.RowSource;
+import org.larkspur.testing.KnownIssue;
 
 class LinkedFoldsTest {
     private static final DatasetName PHONES = new DatasetName("phones");
@@ -29,13 +32,29 @@ class LinkedFoldsTest {
     @Test
     void aLendersFoldsDoNotDependOnWhoElseIsInTheJob(@TempDir Path root) throws IOException {
         RowSource people = Borrowers.rows(IntStream.range(0, 1000), person -> person * 37 % 1009);
-        try (SiteStore store = SiteStore.open(settings(root), Map.of(BUREAU, people, PHONES, people))) {
-            link(store, BUREAU, "north", IntStream.range(0, ROWS).map(row -> row % 3 == 0 ? -row - 1 : row));
-            link(store, PHONES, "north", IntStream.range(0, ROWS));
-            link(store, PHONES, "south", IntStream.range(ROWS, 2 * ROWS));
+        try (SiteStore store = SiteStore.open(settings(root, false), Map.of(BUREAU, people, PHONES, people))) {
+            link(store, BUREAU, "north", ROWS, row -> BorrowerHash.ofKey(row % 3 == 0 ? -row - 1 : row));
+            link(store, PHONES, "north", ROWS, BorrowerHash::ofKey);
+            link(store, PHONES, "south", ROWS, row -> BorrowerHash.ofKey(ROWS + row));
 
             assertThat(northsFolds(store, new SiteId("north"), new SiteId("south")))
                     .containsExactly(northsFolds(store, new SiteId("north")));
+        }
+    }
+
+    /** The first list is as a range of format 7 has it, with no pseudonym for a stranger. */
+    @Test
+    @KnownIssue(
+            value = "ST20: going back to an export that was linked before the upgrade is refused",
+            symptom = "TOO_FEW_ROWS")
+    void aRangeThatAnEarlierFormatLinkedCanBeLinkedAgain(@TempDir Path root) throws IOException {
+        RowSource people = Borrowers.rows(IntStream.range(0, 9000), person -> person * 37 % 1009);
+        try (SiteStore store = SiteStore.open(settings(root, true), Map.of(BUREAU, people))) {
+            link(store, BUREAU, "north", 3000, row -> row % 9 == 0 ? BorrowerHash.UNNAMED : BorrowerHash.ofKey(row));
+            IntFunction<BorrowerHash> named = row -> BorrowerHash.ofKey(row % 9 == 0 ? -row - 1 : row);
+            link(store, BUREAU, "north", 6000, named);
+
+            assertThatNoException().isThrownBy(() -> link(store, BUREAU, "north", 3000, named));
         }
     }
 
@@ -49,26 +68,26 @@ class LinkedFoldsTest {
         }
     }
 
-    private static void link(SiteStore partner, DatasetName dataset, String lender, IntStream people)
+    private static void link(
+            SiteStore partner, DatasetName dataset, String lender, int rows, IntFunction<BorrowerHash> people)
             throws IOException {
-        int[] all = people.toArray();
-        DataVersion version = new DataVersion("v1");
+        DataVersion version = new DataVersion("v" + rows);
         partner.linking()
                 .link(
                         dataset,
                         new People.Lent(
-                                new SiteId(lender), new DatasetName("loans"), version, new KeyDigest(0, ROWS), ""),
+                                new SiteId(lender), new DatasetName("loans"), version, new KeyDigest(0, rows), ""),
                         RowSource.of(BorrowerHash.CELLS, sink -> {
                             double[] cells = new double[BorrowerHash.CELLS];
-                            for (int position = 0; position < all.length; position++) {
-                                BorrowerHash.ofKey(all[position]).writeTo(cells, 0);
+                            for (int position = 0; position < rows; position++) {
+                                people.apply(position).writeTo(cells, 0);
                                 sink.accept(position, cells, 0);
                             }
                         }),
                         new LenderVersions(List.of(version)));
     }
 
-    private static StoreSettings settings(Path root) throws IOException {
+    private static StoreSettings settings(Path root, boolean needsApprovals) throws IOException {
         StoreSettings plain = new Disks(root).settings(Duration.ZERO);
         return new StoreSettings(
                 plain.site(),
@@ -79,7 +98,7 @@ class LinkedFoldsTest {
                 plain.threshold(),
                 plain.grace(),
                 List.of(),
-                () -> false,
+                () -> needsApprovals,
                 "",
                 true,
                 _ -> true);
