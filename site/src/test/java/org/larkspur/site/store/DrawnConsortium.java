@@ -13,10 +13,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
@@ -35,7 +35,7 @@ final class DrawnConsortium implements AutoCloseable {
     private final Random random;
     private final List<DrawnLender> lenders;
     private final Disks disks;
-    private final SortedMap<Long, Double> scores = new TreeMap<>();
+    private final NavigableMap<Long, Double> scores = new TreeMap<>();
     private final Map<Long, Set<Long>> pastScores = new HashMap<>();
     private final Set<Long> erasedScores = new HashSet<>();
     /** The hashes of the borrowers that the lenders have erased or withdrawn, as far as the partner has heard. */
@@ -157,7 +157,7 @@ final class DrawnConsortium implements AutoCloseable {
         return score;
     }
 
-    private static RowSource rowsOf(SortedMap<Long, Double> people) {
+    private static RowSource rowsOf(NavigableMap<Long, Double> people) {
         return RowSource.of(Schema.numeric(List.of("score")), sink -> {
             for (Map.Entry<Long, Double> person : people.entrySet()) {
                 sink.accept(person.getKey(), new double[] {person.getValue()}, 0);
@@ -166,7 +166,7 @@ final class DrawnConsortium implements AutoCloseable {
     }
 
     private void refresh() throws IOException {
-        SortedMap<Long, Double> fresh = new TreeMap<>(scores);
+        NavigableMap<Long, Double> fresh = new TreeMap<>(scores);
         fresh.replaceAll((person, _) -> scoreOf(person));
         try {
             partner.publish(Map.of(BUREAU, rowsOf(fresh)));
@@ -177,8 +177,7 @@ final class DrawnConsortium implements AutoCloseable {
     }
 
     private void erasePerson() throws IOException {
-        long person = scores.tailMap(lenders.get(random.nextInt(2)).firstKey + random.nextInt(200))
-                .firstKey();
+        long person = scores.ceilingKey(lenders.get(random.nextInt(2)).firstKey + random.nextInt(200));
         forgetEarlierRanges();
         scores.remove(person);
         erasedScores.add(person);
