@@ -431,6 +431,8 @@
 - [8002](8002-K73-J9-changed-defaults-and-a-partner.md) The secret count knows a version's new loans, but not its other changes *(record)*
 - [8804](8804-rare-levels-keep-their-host.md) Rare levels keep their host
 - [8900](8900-a-check-of-segments-and-bands.md) A check of the rules for segments and for a score's bands *(record)*
+- [9402](9402-LK4-two-fills-give-the-one-gap.md) LK4: Two fills gave the only borrower with a gap
+- [9403](9403-LK5-a-clip-and-bins-give-the-one-gap.md) LK5: Means by bins, less a clipped fit, gave the only borrower with a gap
 
 ## The library and the Python client (`library`)
 
@@ -557,6 +559,8 @@
 - [9215](9215-N8-standard-errors-without-a-bound.md) N8: standard errors were estimates with no bound
 - [9216](9216-WA17-a-lenders-column-for-the-partners.md) WA17: score took a lender's column for the partner's
 - [9217](9217-where-able-named-a-request-id-that-failed.md) where_able named a request id that then failed
+- [9400](9400-WA16-the-rarer-value-as-the-default-fill.md) WA16: The default fill was a column's rarer value
+- [9401](9401-WA8-gaps-joined-the-best-band.md) WA8: Borrowers whom the bureau lacks shared a bin with its best scores
 
 ## Partners' columns (`joins`)
 
@@ -622,6 +626,11 @@
 - [8805](8805-noise-on-a-hessians-diagonal.md) The noise on a joined Hessian's diagonal
 - [8940](8940-a-joined-fit-errs-along-its-weak-axes.md) A joined fit errs along its weak axes
 - [8970](8970-a-joined-fit-can-be-returned-wrong.md) A joined fit can be returned wrong in its ninth digit *(record)*
+- [9504](9504-WA4-folds-that-a-name-did-not-tell.md) WA4: a kept product had other folds than its name said
+- [9505](9505-WA10-a-linked-rows-fold-follows-its-borrower.md) WA10: loans changed folds when others left
+- [9506](9506-LK11-a-withdrawn-lender-stops-exchanging.md) LK11: withdrawing an opt-in did not end a running job
+- [9508](9508-J11-a-hessians-noise-is-stated.md) J11: a joined fit's standard errors were returned wrong
+- [9509](9509-J12-two-descents-agree-by-chance.md) J12: two descents agreed by chance
 
 ## Reading an owner's files (`import`)
 
@@ -684,6 +693,9 @@
 - [5203](5203-what-a-parquet-file-records.md) V1, V3, V4: what a Parquet file records, and DuckDB passes over
 - [5220](5220-a-second-look-at-totals-and-currencies.md) A second look at control totals and currencies *(record)*
 - [6100](6100-stored-amounts-keep-their-first-currency.md) Stored amounts keep their first currency
+- [9502](9502-WA5-borrowers-in-narrow-floats.md) WA5: borrowers in 32-bit floats met strangers' rows
+- [9503](9503-WA6-a-number-is-one-borrower.md) WA6: borrowers such as 3.10004109E8 matched nobody
+- [9513](9513-WA18-the-year-one.md) WA18: R's date 0001-01-01 was served as 2001-01-01
 
 ## A site's store and its versions (`store`)
 
@@ -737,6 +749,8 @@
 - [7000](7000-rolling-books.md) A version serves once it has cover, and each view has its own
 - [8100](8100-a-version-serves-some-cuts.md) A version serves some of a view's cuts
 - [9200](9200-a-site-says-that-it-has-newer-rows.md) A site says that it has newer rows
+- [9511](9511-ER9-two-datasets-of-a-book-share-a-column.md) ER9: a column that two datasets share blocked an erasure
+- [9512](9512-LO1-the-folder-of-tables-was-not-synced.md) LO1: a confirmed publication was not durable on the state disk
 
 ## Spark workers (`workers`)
 
@@ -752,6 +766,8 @@
 - [0242](0242-predicted-loops-at-scale.md) Predicted loops at scale, and a stall
 - [1900](1900-do-sixteen-workers-scale.md) Do sixteen workers scale? *(record)*
 - [2607](2607-M7-kept-versions-fill-the-workers.md) M7: Kept versions filled the workers, and deleted blocks stayed there
+- [9500](9500-WA15-a-worker-marks-gaps-for-itself.md) WA15: a site with workers dropped the columns that have gaps
+- [9507](9507-ER8-a-worker-keeps-rows-on-a-lease.md) ER8: an erased row stayed on the workers while the master was down
 
 ## Jobs, links and the API (`jobs`)
 
@@ -850,6 +866,7 @@
 - [8501](8501-a-busy-leader-of-100-sites.md) A busy leader of 100 sites
 - [8950](8950-a-step-whose-lease-the-site-ends.md) A step whose lease the site ends
 - [8951](8951-the-residuals-39-round-trips.md) The residual's 39 round trips
+- [9501](9501-WA13-a-shared-sum-is-never-reset.md) WA13: a failed merge emptied a sum that other jobs shared
 
 ## The ledger and its replicas (`ledger`)
 
@@ -1011,6 +1028,7 @@
 - [3907](3907-M13-an-upgrade-step-left-a-revoked-key-in.md) M13: An upgrade step left a revoked key in
 - [4254](4254-M24-doctor-passed-beside-a-refused-leader.md) M24: `doctor` passed at the followers of a leader that served nothing
 - [8802](8802-an-old-client-on-new-sites.md) The client and policy of 0.3.0, on a new cluster *(record)*
+- [9514](9514-LK13-a-sign-in-kept-a-name-of-the-token-file.md) LK13: a sign-in kept a name for which a token was issued later
 
 ## Tests and reviews (`testing`)
 
