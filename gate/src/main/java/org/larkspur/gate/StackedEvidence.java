@@ -31,9 +31,11 @@ public final class StackedEvidence {
     private final Rules rules;
     private final PanelColumns columns;
     private final long batchLength;
+    private final boolean compensated;
     private final RunningSums sums;
     private final CellEvidence weights;
     private final double[] pairs;
+    private final double[] masses;
     private final MagnitudeSums sample;
 
     /** Null if no column is shifted. */
@@ -44,22 +46,27 @@ public final class StackedEvidence {
     private long rows;
     private long batches;
 
-    /** @param expectedRows a guess at the cohort's size, on which only the tightness of the bounds depends */
-    public StackedEvidence(Rules rules, PanelColumns columns, long expectedRows) {
+    /**
+     * @param expectedRows a guess at the cohort's size, on which only the tightness of the bounds depends
+     * @param compensated whether the rows will be added so that nothing is lost to rounding
+     */
+    public StackedEvidence(Rules rules, PanelColumns columns, long expectedRows, boolean compensated) {
+        this.compensated = compensated;
         this.rules = rules;
         this.columns = columns;
         batchLength = Math.min(expectedRows / BATCHES_PER_PASS, LONGEST_BATCH);
         sums = new RunningSums(columns.shifts(), columns.rawShifts());
         weights = new CellEvidence(rules.threshold());
         pairs = new double[columns.shifts().length];
+        masses = new double[compensated ? pairs.length : 0];
         sample = new MagnitudeSums(columns.shifts());
         rawSample =
                 Arrays.equals(columns.shifts(), columns.rawShifts()) ? null : new MagnitudeSums(columns.rawShifts());
     }
 
-    /** The most heap that one takes: eight arrays as long as a row of the panel, and four more for shifted columns. */
-    public static long mostBytes(Rules rules, PanelColumns columns) {
-        long arrays = Arrays.equals(columns.shifts(), columns.rawShifts()) ? 8 : 12;
+    /** The most heap that one takes: eight arrays as long as a row of the panel, four more for shifted columns, and one for compensation. */
+    public static long mostBytes(Rules rules, PanelColumns columns, boolean compensated) {
+        long arrays = (Arrays.equals(columns.shifts(), columns.rawShifts()) ? 8L : 12L) + (compensated ? 1 : 0);
         return arrays * columns.shifts().length * Double.BYTES + CellEvidence.mostBytes(rules);
     }
 
@@ -73,7 +80,7 @@ public final class StackedEvidence {
         private final long length = batchLength;
 
         /** Null unless the rows are added with compensation. */
-        private double[] lost;
+        private final CompensatedColumnSums careful = compensated ? new CompensatedColumnSums(batch) : null;
 
         private boolean seeking = true;
         private long ownRows;
@@ -101,19 +108,23 @@ public final class StackedEvidence {
             batchRows += count;
         }
 
-        /** Adds a tile whose weights are all 1 to the {@link #batch}, and loses nothing to rounding. */
-        public void addCompensated(RowPanel panel, PanelRows tileRows, int firstCol, int endCol) {
-            lost = lost == null ? new double[batch.length] : lost;
-            CompensatedColumnSums.add(
-                    panel, tileRows, firstCol, endCol, columns.split().coarse(), batch, lost);
+        /** The {@link #batch} of a compensated sum. */
+        public CompensatedColumnSums compensated() {
+            return careful;
+        }
+
+        /** Adds a tile to the {@link #batch} of a compensated sum. */
+        public void addCompensated(RowPanel panel, PanelRows tileRows, double[] tileWeights, int firstCol, int endCol) {
+            careful.add(panel, tileRows, columns.split().coarse(), tileWeights, firstCol, endCol);
         }
 
         /** Call it once, after the last tile. Partial sums finish one after another. */
         public void finish() {
             closeBatch();
-            if (lost != null) {
+            if (compensated) {
                 synchronized (StackedEvidence.this) {
-                    sums.restore(lost);
+                    sums.restore(careful.lost());
+                    Arrays.setAll(masses, col -> masses[col] + careful.masses()[col]);
                 }
             }
             weights.merge(ownWeights);
@@ -121,7 +132,11 @@ public final class StackedEvidence {
         }
 
         private void closeBatch() {
-            columns.split().takeRestsOff(batch, batchWeight);
+            if (compensated) {
+                columns.split().takeRestsOff(careful, batchWeight);
+            } else {
+                columns.split().takeRestsOff(batch, batchWeight);
+            }
             synchronized (StackedEvidence.this) {
                 sums.closeBatch(batch, batchWeight, ownWeights.mass());
                 batches += batchRows > 0 ? 1 : 0;
@@ -167,10 +182,20 @@ public final class StackedEvidence {
         for (int col = 0; col < pairs.length; col++) {
             pairs[col] += other.pairs[col];
         }
+        Arrays.setAll(masses, col -> masses[col] + other.masses[col]);
     }
 
     public CellEvidence weights() {
         return weights;
+    }
+
+    /** The magnitudes of a column's terms, added up. Zero unless the sums are compensated. */
+    double mass(int col) {
+        return compensated ? masses[col] : 0;
+    }
+
+    boolean isCompensated() {
+        return compensated;
     }
 
     PanelColumns columns() {

@@ -29,6 +29,7 @@ import org.larkspur.gate.AuditSample;
 import org.larkspur.gate.AuditedTable;
 import org.larkspur.gate.CurvatureAudit;
 import org.larkspur.gate.KeptProduct;
+import org.larkspur.gate.ReleaseGate;
 import org.larkspur.gate.Rules;
 import org.larkspur.gate.TableEvidence;
 import org.larkspur.gate.TableOutline;
@@ -150,9 +151,11 @@ public final class MomentService {
     }
 
     private Verdict inPass(Request request, Fragment.KeptGramProduct product) {
-        return plain.evaluate(request, product.cohort(), List.of(product.asCross()))
+        Verdict cross = plain.evaluate(request, product.cohort(), List.of(product.asCross()))
                 .join()
                 .getFirst();
+        return ReleaseGate.withRepeatedTerms(
+                cross, request.rows(product.cohort().base()));
     }
 
     private Optional<Verdict> fromTable(Request request, Fragment.KeptGramProduct product) {
@@ -303,6 +306,7 @@ public final class MomentService {
         Key then = new Key(earlier.version(), now.fragment(), now.rules(), now.owner());
         return tables.ready(then)
                 .flatMap(KeptTable::whole)
+                .filter(AuditedTable::takesMoreRows)
                 .map(table -> new TableBuilder.Beginning(
                         table, evidence.ready(then).orElse(TableEvidence.NONE), earlier.rows()));
     }
