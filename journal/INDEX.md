@@ -559,6 +559,8 @@
 - [9215](9215-N8-standard-errors-without-a-bound.md) N8: standard errors were estimates with no bound
 - [9216](9216-WA17-a-lenders-column-for-the-partners.md) WA17: score took a lender's column for the partner's
 - [9217](9217-where-able-named-a-request-id-that-failed.md) where_able named a request id that then failed
+- [9218](9218-HA18-correlation-of-400-columns.md) HA18: correlation of 400 columns was refused
+- [9219](9219-a-column-named-intercept.md) leave_one_lender_out lost a column named intercept
 - [9400](9400-WA16-the-rarer-value-as-the-default-fill.md) WA16: The default fill was a column's rarer value
 - [9401](9401-WA8-gaps-joined-the-best-band.md) WA8: Borrowers whom the bureau lacks shared a bin with its best scores
 

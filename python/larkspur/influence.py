@@ -82,4 +82,6 @@ def leave_one_lender_out(
 
 
 def _coefficients(model: LinearModel) -> dict[str, float]:
-    return dict(zip([*model.feature_names_, "intercept"], np.append(model.coef_, model.intercept_), strict=True))
+    """A column may itself be named intercept."""
+    constant = "(intercept)" if "intercept" in model.feature_names_in_ else "intercept"
+    return dict(zip([*model.feature_names_, constant], np.append(model.coef_, model.intercept_), strict=True))
