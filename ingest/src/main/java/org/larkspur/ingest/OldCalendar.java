@@ -36,7 +36,9 @@ final class OldCalendar {
     /** @param notes the file's keys and values */
     OldCalendar(Map<String, String> notes) {
         this.notes = notes;
-        this.zone = ZoneId.of(notes.getOrDefault(SPARK + "timeZone", "UTC"), ZoneId.SHORT_IDS);
+        String written = notes.getOrDefault(SPARK + "timeZone", "UTC");
+        // Spark takes an hour or a minute of one digit, as in GMT+8:00, and notes it as given.
+        this.zone = ZoneId.of(written.replaceAll("(?<=[+-])(?=\\d:)|(?<=:)(?=\\d$)", "0"), ZoneId.SHORT_IDS);
     }
 
     /** From the stored days since 1970 to those that the writer meant. */

@@ -76,6 +76,15 @@ class OldCalendarTest {
                 .containsExactly(Dates.parse(meant));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"GMT+8:00", "+8:00", "+08:0", "UTC+8:0", "GMT+8", "Etc/GMT-8"})
+    void anOffsetMayHaveSingleDigitsAsInSpark(String zone) throws Exception {
+        assertThat(read(
+                        "SELECT to_timestamp(-62135769600 - 8 * 3600) closed",
+                        LEGACY + ", 'org.apache.spark.timeZone': '" + zone + "'"))
+                .containsExactly(Dates.parse("0001-01-01T00:00:00+08:00"));
+    }
+
     @Test
     void aTimeWithoutAZoneWasNeverInTheOldCalendar() throws Exception {
         assertThat(read("SELECT TIMESTAMP '0001-01-01' closed", LEGACY)).containsExactly(Dates.parse("0001-01-01"));
