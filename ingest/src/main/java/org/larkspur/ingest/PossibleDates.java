@@ -5,8 +5,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.larkspur.algebra.catalog.Column;
@@ -26,7 +28,7 @@ public final class PossibleDates {
     private static final Pattern DATE = Pattern.compile(
             "([1-5]\\d|6[0-5])\\d{3}([.,]\\d+)?|(19|20)\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])([.,]0+)?");
 
-    /** How such a column says "none" or "never". */
+    /** How such a column says "none" or "never". It may have one placeholder of its own too, such as -1. */
     private static final Pattern NO_DATE = Pattern.compile("(0+|2958465|99991231)([.,]0+)?");
 
     /** Nearly every column is ruled out by then, and the others are read without it. */
@@ -68,6 +70,7 @@ public final class PossibleDates {
         MissingMarks marks = new MissingMarks(reader.format());
         Set<String> dated = new HashSet<>();
         Set<String> left = new HashSet<>(columns);
+        Map<String, String> placeholders = new HashMap<>();
         for (long most : List.of((long) FIRST_ROWS, Long.MAX_VALUE)) {
             reader.scan(
                     columns.stream()
@@ -77,7 +80,10 @@ public final class PossibleDates {
                                     return;
                                 } else if (DATE.matcher(cell).matches()) {
                                     dated.add(name);
-                                } else if (!NO_DATE.matcher(cell).matches()) {
+                                } else if (!NO_DATE.matcher(cell).matches()
+                                        && !placeholders
+                                                .computeIfAbsent(name, _ -> cell)
+                                                .equals(cell)) {
                                     left.remove(name);
                                 }
                             }))

@@ -44,6 +44,8 @@ class PossibleDatesTest {
                 "45292.25::DOUBLE + range",
                 "20240101 + range % 28",
                 "[45292, 0, 2958465, NULL][range % 4 + 1]",
+                "CASE WHEN range = 5 THEN -1 ELSE 45292 + range END",
+                "[20240131, 0, 9999][range % 3 + 1]",
                 "CASE WHEN range > 900 THEN 45292 END"
             })
     void withoutASchemaItsKindIsAskedForOnce(String cells) throws Exception {
@@ -58,7 +60,7 @@ class PossibleDatesTest {
     @ValueSource(
             strings = {
                 "30000 + 50 * range",
-                "CASE WHEN range < 999 THEN 45292 ELSE 950 END",
+                "CASE WHEN range < 998 THEN 45292 ELSE range END",
                 "20240101 + range",
                 "0",
                 "NULL::DOUBLE"
