@@ -73,6 +73,9 @@ public final class ScriptedEngine implements Engine {
     /** The resumptions that have waited for the sites for ever, as those of a job with this argument do. */
     public final AtomicInteger unanswered = new AtomicInteger();
 
+    /** So many of the next looks for absent sites throw. */
+    public final AtomicInteger faultyLooks = new AtomicInteger();
+
     /** Doubles of every magnitude, so that any rounding on the way would show. */
     public static double[] draw(long seed, int cells) {
         return new SplittableRandom(seed)
@@ -181,6 +184,9 @@ public final class ScriptedEngine implements Engine {
 
     @Override
     public List<Absence> absences() {
+        if (faultyLooks.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
+            throw new IllegalStateException("a passing fault");
+        }
         return remoteIsLost ? List.of(new Absence(new SiteId("lender-01"), Duration.ofSeconds(126))) : List.of();
     }
 

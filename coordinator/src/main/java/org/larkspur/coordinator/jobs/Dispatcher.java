@@ -33,6 +33,7 @@ import org.larkspur.coordinator.jobs.SlowSiteSurvey.State;
 import org.larkspur.coordinator.ledger.Job;
 import org.larkspur.coordinator.ledger.LeaderTerm;
 import org.larkspur.coordinator.ledger.Ledger;
+import org.larkspur.coordinator.ledger.NotLeading;
 import org.larkspur.protocol.FatalErrors;
 import org.larkspur.protocol.link.Scheduler;
 import org.slf4j.Logger;
@@ -141,10 +142,24 @@ final class Dispatcher {
         queue = new FairQueue(limits, context.priorities()::of, System::nanoTime);
         outages = new OutageWatch(documents, engine, System::nanoTime);
         deadlines.setRemoveOnCancelPolicy(true);
-        long rest = BETWEEN_TRIES_TO_START.toMillis();
-        var _ = deadlines.scheduleWithFixedDelay(this::reconsider, rest, rest, TimeUnit.MILLISECONDS);
-        long minute = BETWEEN_EXPIRIES.toMillis();
-        var _ = deadlines.scheduleWithFixedDelay(context.resumable()::expire, minute, minute, TimeUnit.MILLISECONDS);
+        every(BETWEEN_TRIES_TO_START, this::reconsider);
+        every(BETWEEN_EXPIRIES, context.resumable()::expire);
+    }
+
+    /** The executor would swallow whatever the task throws, and never run it again. */
+    private void every(Duration rest, Runnable task) {
+        Runnable guarded = () -> {
+            try {
+                task.run();
+            } catch (NotLeading _) {
+                LOG.debug("a review of the jobs is left to the next leader");
+            } catch (RuntimeException e) {
+                LOG.error("a review of the jobs failed, and will be tried again", e);
+            } catch (Error e) {
+                FatalErrors.cannotGoOn(e);
+            }
+        };
+        var _ = deadlines.scheduleWithFixedDelay(guarded, rest.toMillis(), rest.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     LeaderTerm leaderTerm() {
@@ -300,14 +315,10 @@ final class Dispatcher {
     }
 
     private void reconsider() {
-        try {
-            List<Absence> absences = context.engine().absences();
-            reviewThoseSetAside(absences);
-            rearrange();
-            secureThoseHeldUpBy(absences);
-        } catch (Error e) { // The executor would swallow it, and never call again.
-            FatalErrors.cannotGoOn(e);
-        }
+        List<Absence> absences = context.engine().absences();
+        reviewThoseSetAside(absences);
+        rearrange();
+        secureThoseHeldUpBy(absences);
     }
 
     private void secureThoseHeldUpBy(List<Absence> absences) {

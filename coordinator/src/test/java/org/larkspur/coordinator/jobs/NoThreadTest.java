@@ -11,8 +11,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.Submission;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.JobId;
@@ -30,8 +31,11 @@ class NoThreadTest {
     private static final JobRequest DRAW =
             new JobRequest(new Submission(ADA, "draw", new TreeMap<>()), new RunOptions(1e-9, Map.of()));
 
-    @Test
-    void aJobForWhichThereIsNoThreadWaitsForOneAndCanBeCancelled(@TempDir Path folder) throws Exception {
+    @ParameterizedTest(name = "after {0} faults in the periodic review")
+    @ValueSource(ints = {0, 1})
+    void aJobForWhichThereIsNoThreadWaitsForOneAndCanBeCancelled(int faults, @TempDir Path folder) throws Exception {
+        ScriptedEngine engine = new ScriptedEngine();
+        engine.faultyLooks.set(faults);
         AtomicBoolean refused = new AtomicBoolean(true);
         ThreadFactory threads = work -> {
             if (refused.get()) {
@@ -47,8 +51,7 @@ class NoThreadTest {
                 Map.of(),
                 Retention.STANDARD);
         try (Ledger ledger = new Ledger(config);
-                Jobs jobs = new Jobs(
-                        ledger, folder, new ScriptedEngine(), JobLimits.STANDARD, _ -> Optional.empty(), threads)) {
+                Jobs jobs = new Jobs(ledger, folder, engine, JobLimits.STANDARD, _ -> Optional.empty(), threads)) {
             ledger.start(jobs);
             await().atMost(Coordinators.PATIENCE).until(() -> ledger.status().role() == ReplicaStatus.Role.LEADER);
             JobId cancelled = jobs.submit(DRAW, null);
@@ -58,6 +61,7 @@ class NoThreadTest {
                     .hasValueSatisfying(reason -> assertThat(reason).contains("a thread"));
             assertThat(jobs.cancel(ADA, cancelled).orElseThrow().job().outcome())
                     .isEqualTo(Job.Outcome.FAILED);
+            await().atMost(Coordinators.PATIENCE).until(() -> engine.faultyLooks.get() == 0);
             refused.set(false);
 
             assertThat(jobs.status(ADA, patient, Coordinators.PATIENCE)
