@@ -57,6 +57,8 @@ final class IdChanges {
         }
         LedgerId next = pending.get().to();
         if (!id.all().contains(next)) {
+            // Peers take the new id for good on this word, so no power cut may undo the change here.
+            replica.machine().takeSnapshot();
             id.beginChangeTo(next);
             begunAt = System.nanoTime();
         }

@@ -276,6 +276,42 @@ class NewLedgerTest {
                 .anyMatch(node -> node.ledger.replica().machine().hasGivenWay());
     }
 
+    /** A power cut leaves the database without its write-ahead log. Peers that forgot the change would keep the old id for good. */
+    @Test
+    void aCoordinatorAnswersToANewIdOnlyOnceTheChangeOutlastsAPowerCut() throws Exception {
+        try (Coordinators cluster = new Coordinators(folder, 3)) {
+            Backup.take(cluster.leader().config, folder.resolve("backup"), true);
+            restoreAll(cluster, folder.resolve("backup"), 0);
+
+            LedgerFolder first = await().pollInterval(Duration.ofMillis(1))
+                    .until(() -> firstWithANewId(cluster), Optional::isPresent)
+                    .orElseThrow();
+
+            // A flush may tear a copy, which then cannot be read.
+            Optional<IdChange> durable = await().pollDelay(Duration.ZERO)
+                    .ignoreExceptions()
+                    .until(() -> changeInACopyOf(first.database()), _ -> true);
+            assertThat(durable.map(IdChange::to)).isEqualTo(LedgerId.storedIn(first.root()));
+        }
+    }
+
+    private static Optional<LedgerFolder> firstWithANewId(Coordinators cluster) throws IOException {
+        for (Node node : cluster.nodes) {
+            LedgerFolder ledger = LedgerFolder.in(node.stateDir);
+            if (LedgerId.storedIn(ledger.root())
+                    .filter(id -> !id.equals(LedgerId.FIRST))
+                    .isPresent()) {
+                return Optional.of(ledger);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<IdChange> changeInACopyOf(Path database) throws IOException {
+        return IdChange.in(
+                Files.copy(database, Files.createTempDirectory(folder, "cut").resolve("db")));
+    }
+
     private static void consentEverywhere(Coordinators cluster) throws IOException {
         for (Node node : cluster.nodes) {
             Files.write(node.stateDir.resolve(LedgerConfig.ACCEPT_LOSS), new byte[0]);
