@@ -58,5 +58,10 @@
       <version>1.5.1</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.larkspur</groupId>
+      <artifactId>larkspur-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

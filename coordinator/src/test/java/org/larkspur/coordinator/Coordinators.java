@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -86,6 +87,7 @@ public final class Coordinators implements AutoCloseable {
     /** What the sites say of the leaders that they have followed. */
     public volatile Map<SiteId, Optional<SiteReport>> reports = Map.of();
 
+    public final AtomicInteger looksAtReports = new AtomicInteger();
     public volatile LeaderTerm lastTerm;
 
     private final Path folder;
@@ -307,6 +309,7 @@ public final class Coordinators implements AutoCloseable {
 
         @Override
         public Map<SiteId, Optional<SiteReport>> reports() {
+            looksAtReports.incrementAndGet();
             return reports;
         }
 

@@ -2,6 +2,7 @@ package org.larkspur.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.larkspur.ingest.Export.lines;
 import static org.larkspur.ingest.Export.write;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.testing.KnownIssue;
 
 /** With its number of rows, every honest book is read, and none that has a line or a part too many or too few. */
 class ControlTotalTest {
@@ -111,6 +113,20 @@ class ControlTotalTest {
         write(root.resolve("loans.rows"), "2");
         write(root.resolve("loans.format.json"), "{\"rows\": 3}");
         assertThatThrownBy(() -> Export.in(root)).hasMessageContaining("\"rows\" in loans.format.json says 3");
+    }
+
+    @Test
+    @KnownIssue(value = "AD9: without a number of rows, a heading is taken for a loan", symptom = "the heading")
+    void aHeadingIsNoLoanEvenWithoutTheNumber() throws IOException {
+        write(
+                root.resolve("loans.csv"),
+                lines("name,amount,term", 101, row -> row == 50 ? "South,," : "LN-%d,%d,36".formatted(row, 900 + row)));
+        List<Double> amounts = new ArrayList<>();
+
+        Throwable refusal =
+                catchThrowable(() -> amounts.addAll(Export.drafted(root).column(0)));
+
+        assertThat(amounts).as("with the heading").hasSize(refusal instanceof ImportException ? 0 : 100);
     }
 
     private static Book drawn(Random random) {

@@ -1,6 +1,7 @@
 package org.larkspur.masked;
 
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -187,6 +189,21 @@ final class Party implements AutoCloseable {
         evaluator
                 .evaluate(new AttemptId(new JobId(OTHER_JOB + number), 1), ADA, store.current(), 50, work)
                 .join();
+    }
+
+    /** @return the store's lock, which the caller must release */
+    ReentrantLock loseKeysAndLockStore() throws IOException, ReflectiveOperationException {
+        Field field = SiteStore.class.getDeclaredField("disks");
+        field.setAccessible(true);
+        ReentrantLock disks = (ReentrantLock) field.get(store);
+        disks.lock();
+        try (Stream<Path> files = Files.walk(root.resolve("marks"))) {
+            for (Path file :
+                    files.filter(path -> path.toString().endsWith(".rows")).toList()) {
+                Files.delete(file);
+            }
+        }
+        return disks;
     }
 
     Path logFolder() {

@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,7 @@ import org.larkspur.site.boundary.Anchors;
 import org.larkspur.site.boundary.Audit;
 import org.larkspur.site.gateway.PeerLost;
 import org.larkspur.site.policy.SitePolicy;
+import org.larkspur.testing.KnownIssue;
 
 /** Two sites have agreed on a product, and one is still busy with its gate's pass. */
 @Timeout(120)
@@ -113,6 +115,29 @@ class SlowExchangeTest {
         assertThat(failureOf(shares.lenders)).isNull();
         assertThat(failureOf(shares.partners)).isNull();
         assertThat(Audit.of(lender.logFolder(), Anchors.NONE).clean()).isTrue();
+    }
+
+    /** The partner must make its file of keys again, and waits for its store to do so, as it would for a slow disk. */
+    @Test
+    @KnownIssue(value = "HA3: a partner is silent while it reads the lender's keys", symptom = "the lender has hung up")
+    void aPartnerMayReadKeysForLongerThanALinkMayBeSilent() throws Exception {
+        pass.complete(null);
+        ReentrantLock disks = partner.loseKeysAndLockStore();
+        Shares shares;
+        try {
+            shares = begin(deal("lender"));
+            while (!disks.hasQueuedThreads()) {
+                Thread.sleep(10);
+            }
+            while (keepAlivesOf(partner) == 0 && !shares.lenders.isDone()) {
+                time.advance(Duration.ofSeconds(1));
+                Thread.sleep(20);
+            }
+        } finally {
+            disks.unlock();
+        }
+
+        assertThat(failureOf(shares.lenders)).as("why the lender has hung up").isNull();
     }
 
     /** A plain time limit will not do, since a pass over a large table at a busy site may take longer than this. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -22,14 +23,17 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.UnaryOp;
 import org.larkspur.algebra.catalog.MaskedTerms;
 import org.larkspur.algebra.fragment.Answer;
 import org.larkspur.algebra.fragment.Fragment;
+import org.larkspur.algebra.fragment.LogitGradient;
 import org.larkspur.algebra.fragment.Refusal;
 import org.larkspur.algebra.fragment.Work;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.id.SiteId;
 import org.larkspur.algebra.id.Stamp;
 import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.RowExpr;
@@ -44,12 +48,15 @@ import org.larkspur.protocol.Wire;
 import org.larkspur.site.boundary.Purpose;
 import org.larkspur.site.gateway.MaskedExchange;
 import org.larkspur.site.gateway.PeerLost;
+import org.larkspur.testing.KnownIssue;
 
 /** How a coordinator tries a masked product again. The gateways are real, and the exchange between the sites is not. */
 @Timeout(120)
 class MaskedTriesTest {
     private static final DatasetName CARDS = new DatasetName("cards");
     private static final DatasetName SCORES = new DatasetName("scores");
+    private static final SiteId SILENT_DEALER = new SiteId("dealer-1");
+    private static final Set<SiteId> DEALERS = Set.of(SILENT_DEALER, new SiteId("dealer-2"));
 
     /** Only the gate can make a share, so this is the outcome of a try that both sites ran. */
     private static final Refusal MET = Refusal.KEYS_INTERLEAVE;
@@ -242,6 +249,33 @@ class MaskedTriesTest {
         assertThatThrownBy(() -> world.finish(product)).isInstanceOf(PinnedVersionLost.class);
     }
 
+    @Test
+    @KnownIssue(
+            value = "HA24: each joined job waits for a dealer that is known to be silent",
+            symptom = "the second job")
+    void aJoinedJobBeginsAtTheDealerThatAnswered() throws Exception {
+        List<List<String>> dealersOfEachJob = new ArrayList<>();
+        for (String name : List.of("first", "second")) {
+            lender.dealers.clear();
+            Federation job = world.finish(world.begin(
+                    () -> world.hub().open(Questions.attempt(name), Questions.SUBMISSION, Set.of(CARDS, SCORES))));
+            RowExpr cards = RowExpr.source(CARDS, TestSite.COLS);
+            RowExpr columns = RowExpr.concat(List.of(
+                    cards.select(0), RowExpr.source(SCORES, TestSite.COLS).select(0)));
+            LogitGradient gradient =
+                    new LogitGradient(Cohort.allOf(CARDS), columns, Matrix.column(0, 0), cards.select(1));
+            Future<List<Answer>> sum = world.asking(job, new Work(List.of(gradient.fragment()), Set.of()));
+            while (!sum.isDone()) {
+                tick();
+            }
+            assertThat(world.finish(sum)).contains(MET);
+            dealersOfEachJob.add(List.copyOf(lender.dealers));
+        }
+
+        assertThat(dealersOfEachJob.getFirst()).contains(SILENT_DEALER.name());
+        assertThat(dealersOfEachJob.getLast()).as("the second job's dealers").doesNotContain(SILENT_DEALER.name());
+    }
+
     private Future<List<Answer>> askForTheProduct(Hub hub) throws Exception {
         return askForTheProduct(hub, "job", RowExpr.source(CARDS, TestSite.COLS));
     }
@@ -281,6 +315,7 @@ class MaskedTriesTest {
         private final boolean listens;
         volatile Optional<Try> held = Optional.empty();
         final List<AttemptId> builds = new CopyOnWriteArrayList<>();
+        final List<String> dealers = new CopyOnWriteArrayList<>();
         volatile boolean fullForTheFirstBuild;
         int fullFor;
         int tries;
@@ -308,10 +343,11 @@ class MaskedTriesTest {
             if (!builds.contains(build)) {
                 builds.add(build);
             }
+            dealers.add(deal.getJoined().getDealer());
             if (linkIsDown && failsSlowly) {
                 slowFailures.add(new CompletableFuture<>());
                 return slowFailures.getLast();
-            } else if (linkIsDown) {
+            } else if (linkIsDown || deal.getJoined().getDealer().equals(SILENT_DEALER.name())) {
                 return CompletableFuture.failedFuture(new PeerLost(Optional.empty()));
             } else if (++tries <= fullFor || held.isPresent() || (fullForTheFirstBuild && builds.indexOf(build) == 0)) {
                 return CompletableFuture.failedFuture(new CancellationException());
@@ -325,7 +361,7 @@ class MaskedTriesTest {
 
         @Override
         public Optional<MaskedTerms> terms() {
-            return Optional.of(new MaskedTerms(Set.of("*"), listens, 50, Set.of()));
+            return Optional.of(new MaskedTerms(Set.of("*"), listens, 50, DEALERS));
         }
 
         @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.larkspur.coordinator.driver.Scripts.table;
 
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
+import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.testing.KnownIssue;
 
@@ -87,6 +89,58 @@ class TapeLoopsTest {
             symptom = "to be less than")
     void andThoseThatGoOnUntilTheirRoundingGrows() throws InterruptedException {
         assertStaysAtTheCentreFor(20);
+    }
+
+    @Test
+    @KnownIssue(value = "HA7: a ridge on near copies falls back to a pass in each iteration", symptom = "nine digits")
+    void aRidgeWithASmallPenaltyStaysAtTheCentre() throws InterruptedException {
+        Random random = new Random(1);
+        Matrix factors = table(3, (_, _) -> random.nextGaussian());
+        consortium.atLenders(
+                "amounts",
+                table(COLUMNS, (row, col) -> Math.exp(9 + factors.get(row, col % 3) + 0.02 * random.nextGaussian())));
+        String script = """
+                X = log(1 + read('amounts')); X = (X - colMeans(X)) / colSds(X)
+                r = t(X) %*% y; p = r; rr = sum(r * r); target = rr * 1e-28; i = 0
+                while (i < 400 & rr > target) {
+                  q = t(X) %*% (X %*% p) + 1e-4 * n * p; alpha = rr / sum(p * q)
+                  B = B + alpha * p; r = r - alpha * q
+                  previous = rr; rr = sum(r * r); p = r + (rr / previous) * p; i = i + 1
+                }
+                """;
+        scripts.run(script, new RunOptions(1e-6, Map.of()));
+        assertThat(consortium.roundTrips).isLessThan(FEW_ROUND_TRIPS);
+        consortium.forget();
+
+        Matrix result = scripts.run(script, new RunOptions(1e-9, Map.of()));
+
+        assertThat(RelativeError.of(scripts.pooled(script), result)).isLessThan(1e-9);
+        assertThat(consortium.roundTrips).as("round trips for nine digits").isLessThan(FEW_ROUND_TRIPS);
+    }
+
+    /** The label's mean leaves rounding in the rows' residual, so a pooled run never meets its target, and diverges. */
+    @Test
+    @KnownIssue(value = "WA30: a solver that diverges on the rows converges at the centre", symptom = "off by")
+    void aTargetThatOnlyTheCentreCanMeetIsRefused() throws InterruptedException {
+        Random random = new Random(1);
+        consortium.atLenders("dense", table(100, (_, _) -> random.nextGaussian()));
+        String script = """
+                X = read('dense'); X = (X - colMeans(X)) / colSds(X); B = matrix(0, 100, 1)
+                residual = y + 5000; r = t(X) %*% residual; p = r; rr = sum(r * r); target = rr * 1e-26; i = 0
+                while (i < 400 & rr > target) {
+                  q = X %*% p; alpha = rr / (sum(q ^ 2) + sum(p ^ 2))
+                  B = B + alpha * p; residual = residual - alpha * q; r = t(X) %*% residual - B
+                  previous = rr; rr = sum(r * r); p = r + (rr / previous) * p; i = i + 1
+                }
+                """;
+        try {
+            Matrix result = scripts.run(script, new RunOptions(1e-9, Map.of()));
+            assertThat(RelativeError.of(scripts.pooled(script), result))
+                    .as("off by")
+                    .isLessThan(1e-9);
+        } catch (LarkspurException refusal) {
+            assertThat(refusal.code()).isEqualTo(ErrorCode.NUMERICALLY_UNSTABLE);
+        }
     }
 
     private void assertStaysAtTheCentreFor(int turns) throws InterruptedException {

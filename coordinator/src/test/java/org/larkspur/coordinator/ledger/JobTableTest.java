@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.AnalystId;
 import org.larkspur.algebra.id.AttemptId;
 import org.larkspur.algebra.id.JobId;
+import org.larkspur.testing.KnownIssue;
 
 class JobTableTest {
     private static final AnalystId ADA = new AnalystId("ada");
@@ -269,6 +270,36 @@ class JobTableTest {
             }
         }
         assertThat(refused).isGreaterThan(1000);
+    }
+
+    @Test
+    @KnownIssue(value = "HA25: the list of jobs follows the leader's wall clock", symptom = "the newest first")
+    void theListIsInTheOrderOfAcceptanceThoughTheClockWasSetBack() throws IOException {
+        apply(new Command.Accept(new JobId("earlier"), ADA, "earlier", 2000));
+        apply(new Command.Accept(new JobId("later"), ADA, "later", 1000));
+
+        assertThat(all(ADA).stream().map(job -> job.id().name()))
+                .as("the newest first")
+                .containsExactly("later", "earlier");
+    }
+
+    /** The second table stands for the first, as it goes on from a snapshot with memory. */
+    @Test
+    @KnownIssue(
+            value = "AD1: a ledger's progress counts its writes, and does not name them",
+            symptom = "the loss shows")
+    void aSiteThatSawALostJobIsAheadOfALedgerThatHasAcceptedAnother() throws IOException {
+        accept(new JobId("lost"));
+        SiteReport report = new SiteReport(table.term(), table.progress());
+        table.close();
+        table = new JobTable(LedgerDatabase.create(folder.resolve("put-back")));
+        assertThat(report.isAheadOf(table.progress(), LastBeginning.in(table))).isTrue();
+
+        accept(new JobId("another"));
+
+        assertThat(report.isAheadOf(table.progress(), LastBeginning.in(table)))
+                .as("the loss shows")
+                .isTrue();
     }
 
     private static List<Object> answers(JobTable asked, List<String> names) throws IOException {

@@ -26,6 +26,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.coordinator.Coordinators;
 import org.larkspur.coordinator.Coordinators.Node;
 import org.larkspur.protocol.codec.LedgerProgress;
+import org.larkspur.testing.KnownIssue;
 
 /** Every disk of every coordinator is put back, so that only the sites know better. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -80,6 +81,30 @@ class OldLedgerTest {
             Files.createFile(elected.stateDir.resolve(LedgerConfig.ACCEPT_LOSS));
             NewLedgerTest.serving(cluster).ada().assertDrawn(kept, 1, 1);
         }
+    }
+
+    /** No leader has ever told a site of that progress. */
+    @Test
+    @KnownIssue(value = "LK16: one site's false word stops the coordinators", symptom = "after a false report")
+    void aSiteThatInventsALaterLedgerStopsNobody() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            LeaderTerm term = cluster.lastTerm;
+            LedgerProgress own = term.progress();
+            reportUntilJudged(cluster, Map.of(NORTH, saw(own), SOUTH, saw(own)));
+            assertThat(term.isOver()).isFalse();
+
+            reportUntilJudged(cluster, Map.of(NORTH, saw(own), SOUTH, saw(new LedgerProgress(own.term(), 1_000_000))));
+
+            assertThat(term.isOver()).as("stopped after a false report").isFalse();
+        }
+    }
+
+    /** A leader that looks again has acted on what it saw. One that stops looking is ending its term. */
+    private static void reportUntilJudged(Coordinators cluster, Map<SiteId, Optional<SiteReport>> reports) {
+        LeaderTerm term = cluster.lastTerm;
+        cluster.reports = reports;
+        int looks = cluster.looksAtReports.get();
+        await().until(() -> term.isOver() || cluster.looksAtReports.get() > looks + 20);
     }
 
     @ParameterizedTest

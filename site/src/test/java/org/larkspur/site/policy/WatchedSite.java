@@ -100,6 +100,12 @@ final class WatchedSite implements AutoCloseable {
         return rule.answer(step, _ -> CompletableFuture.completedFuture(gated)).thenApply(List::getFirst);
     }
 
+    /** As the gateway does when the step's job has ended. */
+    void cancel(CompletableFuture<Verdict> step) {
+        step.cancel(true);
+        idle.discard(new AttemptId(new JobId("job"), 1));
+    }
+
     Verdict ask(Fragment fragment) {
         return judge(fragment, atTheGate(fragment)).join();
     }

@@ -1,6 +1,7 @@
 package org.larkspur.site.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.site.store.Borrowers.BUREAU;
 import static org.larkspur.site.store.Borrowers.link;
@@ -40,6 +41,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.protocol.LinkWire;
+import org.larkspur.testing.KnownIssue;
 
 class LinkingTest {
     private static final int[] NORTH = new Random(1).ints(2500, 0, 6000).toArray();
@@ -94,6 +96,31 @@ class LinkingTest {
         try (SiteStore store = open()) {
             assertThat(store.current().version()).isEqualTo(version);
             assertThat(cellsOf(store.current())).containsExactly(leftJoin(KNOWN, NORTH, SOUTH, WEST));
+        }
+    }
+
+    @Test
+    @KnownIssue(value = "HA19: a partner that has lost one lender's range does not start", symptom = "without south")
+    void aRangeThatBothDisksHaveLostIsLinkedAgain() throws IOException {
+        Disks disks = new Disks(root);
+        List<Path> before;
+        try (SiteStore store = open()) {
+            link(store, "north", IntStream.of(NORTH));
+            before = disks.files(root);
+            link(store, "south", IntStream.of(SOUTH));
+        }
+        List<Path> ofSouth = disks.files(root).stream()
+                .filter(file -> !before.contains(file) && file.toString().endsWith(".table"))
+                .toList();
+        assertThat(ofSouth).isNotEmpty();
+        for (Path file : ofSouth) {
+            Files.delete(file);
+        }
+
+        assertThatCode(() -> open().close()).as("a start without south").doesNotThrowAnyException();
+        try (SiteStore store = open()) {
+            link(store, "south", IntStream.of(SOUTH));
+            assertThat(cellsOf(store.current())).containsExactly(leftJoin(KNOWN, NORTH, SOUTH));
         }
     }
 

@@ -28,6 +28,7 @@ final class RollingSite implements AutoCloseable, Declarations {
     final Disks disks;
     boolean declaresOutcome = true;
     List<Double> yearCuts = List.of(1.0);
+    List<Double> sexCuts = List.of(1.0);
     boolean needsApprovals = true;
     Runnable whileJudging = () -> {};
     SiteStore store;
@@ -74,7 +75,7 @@ final class RollingSite implements AutoCloseable, Declarations {
 
     @Override
     public Optional<List<Double>> cutsOf(DatasetName dataset, String column) {
-        return Optional.of(column.equals("year") ? yearCuts : List.of(1.0))
+        return Optional.of(column.equals("year") ? yearCuts : sexCuts)
                 .filter(_ -> column.equals("year") || column.equals("sex"));
     }
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.algebra.id.DataVersion;
+import org.larkspur.testing.KnownIssue;
 
 /** A site that is no trial. One that began as a trial stands for a site that has published without a currency. */
 class UnitsRuleTest {
@@ -121,6 +122,17 @@ class UnitsRuleTest {
         loseBothDisks();
         try (SiteStore store = open(first, "EUR", false)) {
             assertThat(store.behind()).isPresent();
+        }
+    }
+
+    @Test
+    @KnownIssue(value = "AD12: a $ that was stored before the site stated CAD counts as USD", symptom = "USD")
+    void aStoredDollarSignIsNoUsDollarAtACanadianSite() throws IOException {
+        Path first = export(0, "$7");
+        open(first, "", true).close();
+
+        try (SiteStore store = open(first, "CAD", false)) {
+            assertThat(unitsOf(store).get("a")).isNotEqualTo("USD");
         }
     }
 
