@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.testing.KnownIssue;
 
 class PossibleDatesTest {
     @TempDir
@@ -72,6 +73,17 @@ class PossibleDatesTest {
                 .isEmpty();
         assertThatCode(() -> SourceFiles.open(file, SchemaFile.NONE).requireKinds(Set.of()))
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownIssue(
+            value = "AD11: serial dates with two placeholders are taken for numbers",
+            symptom = "to raise a throwable")
+    void twoPlaceholdersDoNotMakeDatesNumbers() throws Exception {
+        Path file = book("CASE WHEN range < 2 THEN -1 - range ELSE 45292 + range END");
+
+        assertThatThrownBy(() -> SourceFiles.open(file, SchemaFile.NONE).requireKinds(Set.of()))
+                .hasMessageContaining("column 'x' needs a stated kind");
     }
 
     private Path book(String cells) throws Exception {

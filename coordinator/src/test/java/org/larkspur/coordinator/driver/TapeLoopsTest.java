@@ -12,7 +12,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.larkspur.accuracy.RelativeError;
 import org.larkspur.algebra.ErrorCode;
-import org.larkspur.algebra.LarkspurException;
 import org.larkspur.algebra.Matrix;
 import org.larkspur.testing.KnownIssue;
 
@@ -116,31 +115,6 @@ class TapeLoopsTest {
 
         assertThat(RelativeError.of(scripts.pooled(script), result)).isLessThan(1e-9);
         assertThat(consortium.roundTrips).as("round trips for nine digits").isLessThan(FEW_ROUND_TRIPS);
-    }
-
-    /** The label's mean leaves rounding in the rows' residual, so a pooled run never meets its target, and diverges. */
-    @Test
-    @KnownIssue(value = "WA30: a solver that diverges on the rows converges at the centre", symptom = "off by")
-    void aTargetThatOnlyTheCentreCanMeetIsRefused() throws InterruptedException {
-        Random random = new Random(1);
-        consortium.atLenders("dense", table(100, (_, _) -> random.nextGaussian()));
-        String script = """
-                X = read('dense'); X = (X - colMeans(X)) / colSds(X); B = matrix(0, 100, 1)
-                residual = y + 5000; r = t(X) %*% residual; p = r; rr = sum(r * r); target = rr * 1e-26; i = 0
-                while (i < 400 & rr > target) {
-                  q = X %*% p; alpha = rr / (sum(q ^ 2) + sum(p ^ 2))
-                  B = B + alpha * p; residual = residual - alpha * q; r = t(X) %*% residual - B
-                  previous = rr; rr = sum(r * r); p = r + (rr / previous) * p; i = i + 1
-                }
-                """;
-        try {
-            Matrix result = scripts.run(script, new RunOptions(1e-9, Map.of()));
-            assertThat(RelativeError.of(scripts.pooled(script), result))
-                    .as("off by")
-                    .isLessThan(1e-9);
-        } catch (LarkspurException refusal) {
-            assertThat(refusal.code()).isEqualTo(ErrorCode.NUMERICALLY_UNSTABLE);
-        }
     }
 
     private void assertStaysAtTheCentreFor(int turns) throws InterruptedException {

@@ -2,6 +2,7 @@ package org.larkspur.coordinator.ledger;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -90,6 +91,22 @@ class LoneCoordinatorTest {
             node.start();
 
             assertThat(cluster.leader().ada().get("/v1/jobs/" + id).status()).isIn(200, 404);
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            value = "AD4: a lone coordinator keeps both copies of its results on one disk",
+            symptom = "without state_dir")
+    void resultsOutlastEitherOfItsTwoDisks() throws IOException {
+        try (Coordinators cluster = new Coordinators(folder, 1)) {
+            Node node = cluster.leader();
+            String done = node.ada().complete(1, 1);
+            node.stop();
+            Folders.empty(node.stateDir);
+
+            assertThatCode(node::start).as("a start without state_dir").doesNotThrowAnyException();
+            cluster.leader().ada().assertDrawn(done, 1, 1);
         }
     }
 

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.testing.KnownIssue;
 
 class LogArchiverTest {
     @TempDir
@@ -407,6 +408,19 @@ class LogArchiverTest {
         Files.delete(secondArchive.resolve(files.getLast().getFileName()));
         wholeTurn.run();
         assertThat(archiver.failing()).isTrue();
+    }
+
+    @Test
+    @KnownIssue(value = "AD5: an archive's oldest file is taken as deleted on purpose", symptom = "an alarm")
+    void theLossOfTheOldestSegmentFromEveryArchiveIsReported() throws IOException {
+        LogArchiver archiver = archive();
+        List<Path> files = new LogFolder(archive).files();
+        Files.delete(files.getFirst());
+        Files.delete(secondArchive.resolve(files.getFirst().getFileName()));
+
+        files.forEach(_ -> archiver.archiveOldSegments());
+
+        assertThat(archiver.failing()).as("an alarm").isTrue();
     }
 
     private void assertArchivedAndRestartable() throws IOException {
