@@ -711,6 +711,8 @@
 - [9502](9502-WA5-borrowers-in-narrow-floats.md) WA5: borrowers in 32-bit floats met strangers' rows
 - [9503](9503-WA6-a-number-is-one-borrower.md) WA6: borrowers such as 3.10004109E8 matched nobody
 - [9513](9513-WA18-the-year-one.md) WA18: R's date 0001-01-01 was served as 2001-01-01
+- [9601](9601-HA13-a-zone-with-a-single-digit.md) HA13: A sound Parquet file with the zone GMT+8:00 was called damaged
+- [9603](9603-WA19-serial-dates-with-a-placeholder.md) WA19: One placeholder made serial dates numbers
 
 ## A site's store and its versions (`store`)
 
@@ -897,6 +899,7 @@
 - [9113](9113-ER1-a-job-completed-on-erased-rows.md) ER1: a job completed with erased rows
 - [9501](9501-WA13-a-shared-sum-is-never-reset.md) WA13: a failed merge emptied a sum that other jobs shared
 - [9517](9517-HA22-a-long-wait-and-the-wall-clock.md) HA22: a long wait did not end after the leader's clock was set back
+- [9600](9600-HA6-a-fault-ended-the-dispatchers-reviews.md) HA6: One fault ended the dispatcher's reviews for the term
 
 ## The ledger and its replicas (`ledger`)
 
@@ -1001,6 +1004,7 @@
 - [6800](6800-a-forgotten-holder-outlasts-its-last-witness.md) A forgotten holder outlasts the one site that remembers it
 - [8502](8502-a-snapshot-with-memory.md) A leader that is put back with its memory
 - [9515](9515-HA20-a-tight-disk-sent-no-snapshot.md) HA20: with 200 MiB free, a restarted coordinator never caught up
+- [9602](9602-HA17-a-power-cut-in-a-change-of-id.md) HA17: A power cut in a change of the ledger's id left all three waiting
 
 ## Access, logs and operation (`operations`)
 
@@ -1141,3 +1145,4 @@
 - [8801](8801-the-quick-tests.md) The quick tests
 - [8960](8960-the-analysts-pages-shortened.md) 8960: The analyst's pages, shortened *(record)*
 - [8961](8961-a-second-cut-of-the-operators-pages.md) 8961: A second cut of the operators' pages *(record)*
+- [9605](9605-which-admitted-losses-have-a-fix-left.md) Which admitted losses and wrong answers have a fix left
