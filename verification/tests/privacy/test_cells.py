@@ -34,8 +34,12 @@ def book(seed):
     loans["savings"] = random.gamma(4, 500, ROWS).round(2)
     loans.loc[(random.random(ROWS) < 0.1) & ~loans.late, "savings"] = np.nan
     loans.loc[loans.late & loans.secured, "watched"] = False
+    loans["months"] = np.where(loans.fees > 0, random.choice([36, 60], ROWS), random.choice([12, 36, 60], ROWS))
+    loans["people"] = random.choice([1, 2], ROWS)
+    loans["debt"] = random.uniform(1e3, 9e3, ROWS).round(2) * (random.random(ROWS) < 0.8) * loans.savings.notna()
     for rows, column, value in [
-        (~loans.secured, "fees", 555.55),
+        (~loans.secured & (loans.months == 12), "fees", 555.55),
+        (loans.savings.isna(), "debt", 3333.33),
         (loans.watched, "arrears", 444.44),
         (loans.age > 69.5, "bad", True),
         (loans.late & loans.secured & (loans.arrears == 0), "watched", True),
@@ -75,10 +79,19 @@ def ridge(label, columns, **options):
     return terms
 
 
+def validation(label, columns, other_label):
+    def terms(client, name):
+        model = Ridge(0, client=client).fit(name, label, columns)
+        is_exact = np.isfinite(model.validate(name, other_label).rmse)
+        return [model.predict(BOOKS[name]) * BOOKS[name][other_label].to_numpy()] * int(is_exact), []
+
+    return terms
+
+
 def means(*columns):
     def terms(client, name):
         found = client.means(name, list(columns))
-        return [BOOKS[name].eval(each).to_numpy(float) for each in columns if found[each].notna().all()], []
+        return [BOOKS[name].eval(each).fillna(0).to_numpy(float) for each in columns if found[each].notna().all()], []
 
     return terms
 
@@ -118,6 +131,9 @@ ATTACKS = {
     "a product that leaves out a row": [means("fees", "fees * secured")],
     "the same in two fits": [ridge(label, ["fees"]) for label in ("income", "secured")],
     "an amount in a few rows of a flag": [ridge("arrears", ["watched"]), ridge("income", ["watched", "arrears"])],
+    "a column of three values, and its square": [ridge("fees", [column]) for column in ("months", "months ** 2")],
+    "a product lacks the gaps that a fit fills": [means("savings * debt"), ridge("debt", ["savings"])],
+    "the validation of another label": [validation("age", ["secured"], "fees"), means("fees")],
     "beyond a knot": [ridge(label, ["spline(age, 8)"]) for label in ("bad", "bad * income")],
     "beyond a clip": [ridge("bad", ["age"], winsorize=share) for share in (0, 0.05)],
     "two fills of many gaps": [ridge("income * late", ["savings"], impute=fill) for fill in ("mean", "median")],
@@ -140,7 +156,7 @@ def test_a_weight_is_not_summed_over_the_few_events_of_a_declared_outcome(client
     answered_without_a_leak(client, "weighed", [terms])
 
 
-@pytest.mark.parametrize("formula", ["income * late", "bad * income", "fees * age", "arrears / income", "income / fees"])
+@pytest.mark.parametrize("formula", ["income * late", "bad * income", "fees * age", "arrears / income", "income / fees", "income * people"])
 def test_a_product_or_ratio_with_a_flag_or_a_sparse_factor_must_be_listed(client, formula):
     with pytest.raises(errors.PolicyDenied, match="a flag, or a column that is mostly 0"):
         client.means("unlisted", [formula])

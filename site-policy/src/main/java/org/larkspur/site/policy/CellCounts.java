@@ -68,6 +68,8 @@ final class CellCounts {
     /** Whether the rule binds their cell. Counts of the rows that features share are exempt, or no one-hot model could be fitted. */
     static boolean isJudged(RowClass one, RowClass other, boolean isFiltered) {
         return (one.isSecret() || other.isSecret())
+                && (!one.isValue() || other.hasSelectedAmount())
+                && (!other.isValue() || one.hasSelectedAmount())
                 && (isFiltered
                         || !(one.readsOneColumnWith(other)
                                 || (one.nonZero().isEmpty() && other.nonZero().isEmpty())));

@@ -14,7 +14,8 @@ import org.larkspur.site.store.Table;
 
 /** One version's rows under one job's terms, with all that one check of the policy learns of them. */
 final class CheckedRows {
-    private static final Findings.Kind<Boolean> RARITY = Findings.Kind.small("rarity");
+    private static final Findings.Kind<Map<Double, Long>> VALUES =
+            new Findings.Kind<>("values", rows -> 96L * rows.size());
 
     private final Snapshot snapshot;
     private final Segments segments;
@@ -97,13 +98,29 @@ final class CheckedRows {
 
     boolean has(Rarity rarity) {
         return switch (rarity) {
-            case Rarity.SparseFactor factor -> factor.column().tableIn(snapshot) != null && factor.isFoundIn(snapshot);
+            case Rarity.SparseFactor factor ->
+                factor.column().tableIn(snapshot) != null
+                        && (factor.isFoundIn(snapshot)
+                                || commonAmong(2, factor.column()).size() == 2);
             case RareValue value -> {
                 Table table = snapshot.tables().get(value.dataset());
-                yield table != null
-                        && findingsOn(table).read(RARITY.about(value, 0), () -> value.isFoundIn(table, workspace));
+                yield table != null && value.isFoundAmong(valuesOf(table, value.column()));
             }
         };
+    }
+
+    /** The values that enough rows have, if the column has no more than so many in all. */
+    List<Double> commonAmong(int most, StoredColumn column) {
+        Map<Double, Long> rows = valuesOf(column.tableIn(snapshot), column.index());
+        List<Double> known =
+                rows.keySet().stream().filter(value -> !value.isNaN()).sorted().toList();
+        return known.stream()
+                .filter(value -> known.size() <= most && rows.get(value) >= rules.threshold())
+                .toList();
+    }
+
+    private Map<Double, Long> valuesOf(Table table, int column) {
+        return findingsOn(table).read(VALUES.about(column, 0), () -> RareValue.valuesOf(table, column, workspace));
     }
 
     GroupedVariable subjectOf(RowExpr variable, Optional<Codes> codes, Division division, CountedClasses classes) {

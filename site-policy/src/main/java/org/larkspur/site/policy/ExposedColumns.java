@@ -32,7 +32,8 @@ public final class ExposedColumns {
                                 "a value that only a handful of rows have, which you should pool with another",
                                 column -> !table.statistics(column).isFlag(table.rows())
                                         && new RareValue(table.holding().dataset(), column, true)
-                                                .isFoundIn(table, new Workspace(Long.MAX_VALUE))),
+                                                .isFoundAmong(RareValue.valuesOf(
+                                                        table, column, new Workspace(Long.MAX_VALUE)))),
                         warning(
                                 table,
                                 "an amount that is so often 0 that a level or a bin may hold only one, so a flag is safer",

@@ -19,7 +19,8 @@ record RareValue(DatasetName dataset, int column, boolean hiddenByOthers) implem
     /** More than there are lawful functions of one column. */
     private static final int MOST_VALUES = 12;
 
-    boolean isFoundIn(Table table, Workspace workspace) {
+    /** The rows that have each value, or nothing if there are over {@link #MOST_VALUES}. */
+    static Map<Double, Long> valuesOf(Table table, int column, Workspace workspace) {
         Map<Double, Long> rowsOf = new HashMap<>();
         ColumnReader.readWhile(table, List.of(column), workspace, cells -> {
             for (double cell : cells.get(column)) {
@@ -27,14 +28,17 @@ record RareValue(DatasetName dataset, int column, boolean hiddenByOthers) implem
             }
             return rowsOf.size() <= MOST_VALUES;
         });
+        return rowsOf.size() <= MOST_VALUES ? rowsOf : Map.of();
+    }
+
+    boolean isFoundAmong(Map<Double, Long> rowsOf) {
         List<Long> small = rowsOf.values().stream()
                 .filter(rows -> rows < SitePolicy.LEAST_THRESHOLD)
                 .sorted()
                 .toList();
         // Its bins, itself and one curve tell four values apart.
         boolean together = hiddenByOthers && rowsOf.size() > 4;
-        return rowsOf.size() <= MOST_VALUES
-                && !small.isEmpty()
+        return !small.isEmpty()
                 && (together ? small.stream().mapToLong(rows -> rows).sum() : small.getFirst()) <= HANDFUL;
     }
 

@@ -8,7 +8,7 @@ import org.larkspur.site.store.Snapshot;
 public sealed interface Rarity permits RareValue, Rarity.SparseFactor {
     Refusal refusal();
 
-    /** A flag, or a column that is mostly 0, in a product or a ratio. It selects the rows over which the other column is summed. */
+    /** A flag of any two values, or a column that is mostly 0, in a product or a ratio. It selects the rows over which the other column is summed. */
     record SparseFactor(StoredColumn column) implements Rarity {
         boolean isFoundIn(Snapshot snapshot) {
             ColumnStatistics cells = column.tableIn(snapshot).statistics(column.index());

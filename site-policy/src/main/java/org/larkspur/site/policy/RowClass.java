@@ -16,6 +16,7 @@ import org.larkspur.site.survey.RowTest;
  * @param nonZero takes those of its rows in which its amount, if it has one, is not 0
  * @param isSecret whether a sum over its rows is more than a count, or is a count of an undeclared label
  * @param edge if its rows are those up to an edge that the analyst could have placed elsewhere on the tree
+ * @param isValue whether its rows are those with one value of a number. Its cells are judged only where they select another amount
  */
 record RowClass(
         Set<StoredColumn> columns,
@@ -23,21 +24,33 @@ record RowClass(
         Set<RowTest> nonZero,
         Optional<StoredColumn> amount,
         boolean isSecret,
-        Optional<Split.AtEdge> edge) {
+        Optional<Split.AtEdge> edge,
+        boolean isValue) {
     static final RowClass ALL = of(Set.of(), Set.of(), false);
 
     static RowClass of(Set<StoredColumn> columns, Set<RowTest> rows, boolean isSecret) {
-        return new RowClass(columns, rows, rows, Optional.empty(), isSecret, Optional.empty());
+        return new RowClass(columns, rows, rows, Optional.empty(), isSecret, Optional.empty(), false);
     }
 
     static RowClass ofAmount(StoredColumn column, Snapshot snapshot) {
         Set<RowTest> known = column.gapsIn(snapshot) > 0 ? Set.of(RowTest.known(column.recipe())) : Set.of();
         Set<RowTest> nonZero = column.hasZerosIn(snapshot) ? Set.of(RowTest.nonZero(column.recipe())) : Set.of();
-        return new RowClass(Set.of(column), known, union(known, nonZero), Optional.of(column), true, Optional.empty());
+        return new RowClass(
+                Set.of(column), known, union(known, nonZero), Optional.of(column), true, Optional.empty(), false);
+    }
+
+    static RowClass ofValue(StoredColumn column, double value) {
+        Set<RowTest> rows = Set.of(RowTest.between(column.recipe(), value, value));
+        return new RowClass(Set.of(column), rows, rows, Optional.empty(), false, Optional.empty(), true);
+    }
+
+    /** Whether it has an amount in only some of the known rows. */
+    boolean hasSelectedAmount() {
+        return amount.isPresent() && nonZero.stream().anyMatch(test -> !test.equals(RowTest.known(test.value())));
     }
 
     RowClass at(Split.AtEdge edge) {
-        return new RowClass(columns, rows, nonZero, amount, isSecret, Optional.of(edge));
+        return new RowClass(columns, rows, nonZero, amount, isSecret, Optional.of(edge), isValue);
     }
 
     /** The cell over which this one's amount is summed, in a product with the other. */
@@ -48,7 +61,8 @@ record RowClass(
                 union(nonZero, other.nonZero),
                 amount,
                 isSecret || other.isSecret,
-                Optional.empty());
+                Optional.empty(),
+                false);
     }
 
     /** Takes about half of the rows that have an amount, and all or none of those that have one value. */

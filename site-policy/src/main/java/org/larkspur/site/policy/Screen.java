@@ -40,7 +40,7 @@ public interface Screen {
      *
      * @param label its columns, unless its counts are exempt from the {@link CellRule}
      * @param weights and offsets, for which the owner has vouched
-     * @param scoresAModel whether its coefficients come from an earlier fit, whose cells were judged then
+     * @param scoresAModel whether its coefficients come from an earlier fit
      */
     record Roles(Set<StoredColumn> label, Set<RowExpr> weights, boolean scoresAModel) {}
 

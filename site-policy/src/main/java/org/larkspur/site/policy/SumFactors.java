@@ -29,22 +29,34 @@ final class SumFactors {
     /** A larger product counts as the pairs of its classes, and is not multiplied out. */
     private static final int MOST_CELLS = 256;
 
+    /** An analyst can isolate each of so few values of a column, by its bins, its curves and itself. */
+    private static final int FEW_VALUES = 4;
+
+    private static final Set<RowOp> WAVES = Set.of(new RowOp.Unary(UnaryOp.SIN), new RowOp.Unary(UnaryOp.COS));
+
     /**
      * The classes of one column, by their numbers.
      *
+     * @param exposed all but those that lie only beneath the link of a fitted model's score. No two of those meet
      * @param isMixed whether a product with it counts only as pairs
      */
-    record Value(BitSet classes, boolean isMixed) {
-        static final Value NONE = new Value(new BitSet(), false);
+    record Value(BitSet classes, BitSet exposed, boolean isMixed) {
+        static final Value NONE = new Value(new BitSet(), new BitSet(), false);
 
         Value plus(Value other) {
-            BitSet all = (BitSet) classes.clone();
-            all.or(other.classes);
-            return new Value(all, isMixed || other.isMixed);
+            BitSet all = union(classes, other.classes);
+            boolean isAllExposed = exposed.equals(classes) && other.exposed.equals(other.classes);
+            return new Value(all, isAllExposed ? all : union(exposed, other.exposed), isMixed || other.isMixed);
         }
 
         Value mixed() {
-            return new Value(classes, true);
+            return new Value(classes, exposed, true);
+        }
+
+        private static BitSet union(BitSet some, BitSet more) {
+            BitSet all = (BitSet) some.clone();
+            all.or(more);
+            return all;
         }
     }
 
@@ -54,6 +66,10 @@ final class SumFactors {
     private final BiPredicate<RowExpr, Double> isFixedFill;
     private final Set<RowExpr> joints;
     private final Set<Split> splits;
+
+    /** The bands and waves of a fitted model's score. Analysts see only blurred sums of them. */
+    private final Set<RowExpr> blurred = new HashSet<>();
+
     private final Map<RecipeColumn, Value> values = new HashMap<>();
     private final Map<RowClass, Integer> numbers = new HashMap<>();
     private final List<RowClass> classes = new ArrayList<>();
@@ -73,6 +89,12 @@ final class SumFactors {
         this.joints = Exemptions.jointsIn(roots);
         this.splits = new HashSet<>(
                 splitsBeneath(roots.stream().flatMap(RecipeColumn::allOf).toList()));
+        Set<RowExpr> scores = new HashSet<>();
+        for (RowExpr step : roles.scoresAModel() ? RowExpr.inputsFirst(roots) : List.<RowExpr>of()) {
+            if (step.op() instanceof RowOp.Product || step.inputs().stream().anyMatch(scores::contains)) {
+                (step.op().isLogical() || WAVES.contains(step.op()) ? blurred : scores).add(step);
+            }
+        }
     }
 
     List<RowClass> classes() {
@@ -89,8 +111,13 @@ final class SumFactors {
     }
 
     void meet(Value one, Value other) {
-        one.classes.stream().forEach(own -> partners.get(own).or(other.classes));
-        other.classes.stream().forEach(own -> partners.get(own).or(one.classes));
+        meet(one.exposed, other.classes);
+        meet(other.exposed, one.classes);
+    }
+
+    private void meet(BitSet some, BitSet others) {
+        some.stream().forEach(own -> partners.get(own).or(others));
+        others.stream().forEach(own -> partners.get(own).or(some));
     }
 
     /** The bin that a one-hot encoding leaves out follows from the others, and so does each sum over it. */
@@ -106,7 +133,7 @@ final class SumFactors {
                 }
             }
             if (outside.size() > 1) {
-                meet(of(Stream.of(RowClass.of(read, outside, isLabel(read)))), new Value(met, false));
+                meet(of(Stream.of(RowClass.of(read, outside, isLabel(read)))).classes, met);
             }
         });
     }
@@ -138,7 +165,7 @@ final class SumFactors {
             partners.add(new BitSet());
             return classes.size() - 1;
         })));
-        return new Value(own, false);
+        return new Value(own, own, false);
     }
 
     /** A loop may have carried it through thousands of steps, so this does not recur. */
@@ -146,8 +173,8 @@ final class SumFactors {
         Deque<RecipeColumn> open = new ArrayDeque<>(List.of(root));
         while (!open.isEmpty()) {
             RecipeColumn column = open.peek();
-            boolean isOpaque = roles.scoresAModel() && column.step().op() instanceof RowOp.Product;
-            List<RecipeColumn> inputs = isOpaque || values.containsKey(column) ? List.of() : column.inputs();
+            List<RecipeColumn> inputs =
+                    blurred.contains(column.step()) || values.containsKey(column) ? List.of() : column.inputs();
             inputs.stream().filter(input -> !values.containsKey(input)).forEach(open::push);
             if (open.peek().equals(column) && !values.containsKey(open.pop())) {
                 Value own = find(column, inputs);
@@ -177,6 +204,14 @@ final class SumFactors {
         } else if (column.is(BinaryOp.MULTIPLY)
                 || column.is(BinaryOp.DIVIDE)
                 || (column.is(BinaryOp.AND) && readDifferentColumns(parts))) {
+            if (column.is(BinaryOp.MULTIPLY)
+                    && isProcedure
+                    && !all.isMixed
+                    && inputs.stream().allMatch(input -> input.stored().isPresent())) {
+                // The product lacks one factor's amounts where the other is missing.
+                meet(gapsOf(inputs.getFirst()), parts.getLast());
+                meet(gapsOf(inputs.getLast()), parts.getFirst());
+            }
             return times(parts.getFirst(), parts.getLast());
         } else if (op instanceof RowOp.Choose) {
             return ofChoice(inputs, parts);
@@ -194,14 +229,30 @@ final class SumFactors {
             boolean isFixed = joints.contains(column.step()) || (column.testsGaps() && !isProcedure);
             return isFixed ? Value.NONE : ofTest(column, columnsOf(all));
         }
+        if (roles.scoresAModel() && all.isMixed && !column.is(BinaryOp.POWER)) {
+            return new Value(all.classes, new BitSet(), true);
+        }
         meet(all, all);
         return times(all, ofEdges(site.screen().splits().flatMap(own -> own.clipOf(column)).stream(), true));
     }
 
     Value ofStored(StoredColumn column) {
-        return column.holdsFlagsIn(site.snapshot())
-                ? of(Stream.of(0, 1).map(side -> classOf(Set.of(column), RowTest.between(column.recipe(), side, side))))
-                : of(Stream.of(RowClass.ofAmount(column, site.snapshot())));
+        Set<StoredColumn> read = Set.of(column);
+        if (column.holdsFlagsIn(site.snapshot())) {
+            return of(Stream.of(0, 1).map(side -> classOf(read, RowTest.between(column.recipe(), side, side))));
+        }
+        List<Double> common =
+                isProcedure && !column.hasLevelsIn(site.snapshot()) ? site.commonAmong(FEW_VALUES, column) : List.of();
+        return of(Stream.concat(
+                Stream.of(RowClass.ofAmount(column, site.snapshot())),
+                common.stream().map(value -> RowClass.ofValue(column, value))));
+    }
+
+    private Value gapsOf(RecipeColumn factor) {
+        return of(factor.stored().stream()
+                .filter(column -> column.gapsIn(site.snapshot()) > 0)
+                .map(column ->
+                        classOf(Set.of(column), RowTest.known(column.recipe()).opposite())));
     }
 
     private Value ofTest(RecipeColumn test, Set<StoredColumn> read) {
