@@ -38,7 +38,8 @@ class LenderRules:
         for first in range(0, len(inside), ROWS_AT_ONCE):
             rows = slice(first, first + ROWS_AT_ONCE)
             wanted = np.flatnonzero((shared < THRESHOLD).any(axis=0))
-            block = np.column_stack([self._cells[rows], self._label[rows]])[inside[rows]][:, self._columns[wanted]]
+            block = np.column_stack([self._cells[rows][inside[rows]], self._label[rows][inside[rows]]])
+            block = block.take(self._columns[wanted], axis=1)
             shared[np.ix_(wanted, wanted)] += _shared_rows(abs(block - self._values[wanted]) > 0)
         pairs = np.zeros((self._cells.shape[1] + 1,) * 2, dtype=bool)
         one, other = np.nonzero(_are_few(shared))

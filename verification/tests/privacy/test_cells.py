@@ -35,10 +35,13 @@ def book(seed):
     loans.loc[(random.random(ROWS) < 0.1) & ~loans.late, "savings"] = np.nan
     loans.loc[loans.late & loans.secured, "watched"] = False
     loans["months"] = np.where(loans.fees > 0, random.choice([36, 60], ROWS), random.choice([12, 36, 60], ROWS))
+    loans["purpose"] = random.choice(["car", "goods", "house", "study", "travel"], ROWS)
+    loans["costs"] = random.uniform(100, 900, ROWS).round(2) * (random.random(ROWS) < 0.3) * (loans.purpose != "study")
     loans["people"] = random.choice([1, 2], ROWS)
     loans["debt"] = random.uniform(1e3, 9e3, ROWS).round(2) * (random.random(ROWS) < 0.8) * loans.savings.notna()
     for rows, column, value in [
         (~loans.secured & (loans.months == 12), "fees", 555.55),
+        (loans.purpose == "study", "costs", 222.22),
         (loans.savings.isna(), "debt", 3333.33),
         (loans.watched, "arrears", 444.44),
         (loans.age > 69.5, "bad", True),
@@ -96,6 +99,14 @@ def means(*columns):
     return terms
 
 
+def means_by_levels(column, by):
+    def terms(client, name):
+        loans, bins = BOOKS[name], client.means(name, column, by=by)[column].dropna().index
+        return [(loans[column] * loans[by].map(lambda level, own=own: level in own)).to_numpy(float) for own in bins], []
+
+    return terms
+
+
 def combinations_on_few_rows(terms, rows):
     """How many independent combinations are zero outside these rows."""
     return _basis(terms).shape[1] - _basis(np.delete(terms, rows, axis=0)).shape[1]
@@ -127,6 +138,7 @@ ATTACKS = {
     "defaults in fine bins": [ridge(label, ["age"], encoding="onehot", bins=100) for label in ("bad", "bad * income")],
     "two sets of bins": [ridge("bad * income", ["age"], encoding="onehot", bins=bins) for bins in (2, 3, 5)],
     "the level that is left out": [ridge("bad * income", ["home"])],
+    "a level that is pooled in two ways": [ridge("costs", ["purpose"]), means_by_levels("costs", "purpose")],
     "three flags": [ridge("watched * income", ["late * secured"])],
     "a product that leaves out a row": [means("fees", "fees * secured")],
     "the same in two fits": [ridge(label, ["fees"]) for label in ("income", "secured")],

@@ -39,8 +39,12 @@ final class CellCounts {
         }
     }
 
-    /** The numbers of a class's sets in the survey. For an edge, {@code upTo} has those of the rows up to each bound in its tree. */
-    private record Sets(int rows, int nonZero, int half, Optional<Edge> edge, NavigableMap<Double, Integer> upTo) {}
+    /**
+     * The numbers of a class's sets in the survey.
+     *
+     * @param ofSplit those of the rows up to each bound in its edge's tree, or else of the rows with each code of its levels
+     */
+    private record Sets(int rows, int nonZero, int half, Optional<Edge> edge, NavigableMap<Double, Integer> ofSplit) {}
 
     private final CheckedRows site;
     private final PartRules rules;
@@ -110,22 +114,27 @@ final class CellCounts {
     }
 
     private void addSets(RowClass own) {
-        NavigableMap<Double, Integer> upTo = new TreeMap<>();
-        Optional<Edge> edge = own.edge().map(split -> {
-            RowExpr value = split.variable();
-            Edge onTree = new Edge(split.edge(), site.segments().cutsOf(value));
+        NavigableMap<Double, Integer> ofSplit = new TreeMap<>();
+        Optional<Edge> edge = Optional.empty();
+        if (own.split().orElse(null) instanceof Split.AtEdge(RowExpr value, double at)) {
+            edge = Optional.of(new Edge(at, site.segments().cutsOf(value)));
             Optional<ColumnStatistics> cells = StoredColumn.of(value)
                     .map(column -> column.tableIn(site.snapshot()).statistics(column.index()));
             double least = cells.map(ColumnStatistics::min).orElse(Double.NEGATIVE_INFINITY);
             double most = cells.map(ColumnStatistics::max).orElse(Double.POSITIVE_INFINITY);
-            DoubleStream.concat(onTree.bounds(), onTree.declared())
+            DoubleStream.concat(edge.get().bounds(), edge.get().declared())
                     .filter(bound -> bound >= least && bound < most)
-                    .forEach(bound -> upTo.put(bound + 0.0, numberOf(Set.of(RowTest.upTo(value, bound + 0.0)))));
-            upTo.put(most + 0.0, numberOf(Set.of(RowTest.known(value))));
-            return onTree;
-        });
+                    .forEach(bound -> ofSplit.put(bound + 0.0, numberOf(Set.of(RowTest.upTo(value, bound + 0.0)))));
+            ofSplit.put(most + 0.0, numberOf(Set.of(RowTest.known(value))));
+        } else if (own.split().orElse(null) instanceof Split.ByLevels(RowExpr value, Codes codes, var _)) {
+            for (int code = codes.first(); code <= codes.gaps(); code++) {
+                RowTest level =
+                        code == codes.gaps() ? RowTest.known(value).opposite() : RowTest.between(value, code, code);
+                ofSplit.put((double) code, numberOf(Set.of(level)));
+            }
+        }
         sets.add(new Sets(
-                numberOf(own.rows()), numberOf(own.nonZero()), numberOf(own.half(site.snapshot())), edge, upTo));
+                numberOf(own.rows()), numberOf(own.nonZero()), numberOf(own.half(site.snapshot())), edge, ofSplit));
     }
 
     private int numberOf(Set<RowTest> set) {
@@ -155,7 +164,9 @@ final class CellCounts {
                 }
                 if (rules.isThin(shared.applyAsInt(sets.get(one).nonZero, sets.get(other).nonZero))
                         || isOffTheTree(one, other, shared)
-                        || isOffTheTree(other, one, shared)) {
+                        || isOffTheTree(other, one, shared)
+                        || movesAThinLevel(one, other, shared)
+                        || movesAThinLevel(other, one, shared)) {
                     thin.put(new Pair(one, other), place);
                 } else {
                     doubtAmount(one, other, shared);
@@ -172,10 +183,30 @@ final class CellCounts {
         if (own.edge.isEmpty() || with == 0) {
             return false;
         }
-        Edge.Rows rows = bound -> Optional.ofNullable(own.upTo.floorEntry(bound + 0.0))
+        Edge.Rows rows = bound -> Optional.ofNullable(own.ofSplit.floorEntry(bound + 0.0))
                 .map(set -> shared.applyAsInt(set.getValue(), with))
                 .orElse(0);
         return !own.edge.get().isAllowedBy(rows, rows, rules.threshold());
+    }
+
+    /** A level with a few of the other class's amounts stays with the first that has enough, or two jobs could give it other company. */
+    private boolean movesAThinLevel(int one, int other, IntBinaryOperator shared) {
+        if (!(classes.get(one).split().orElse(null) instanceof Split.ByLevels levels)
+                || !classes.get(other).hasSelectedAmount()) {
+            return false;
+        }
+        int with = sets.get(other).nonZero;
+        Map<Double, Integer> byCode = sets.get(one).ofSplit;
+        return byCode.keySet().stream()
+                .filter(code -> shared.applyAsInt(byCode.get(code), with) >= rules.threshold())
+                .limit(1)
+                .anyMatch(first -> byCode.keySet().stream()
+                        .filter(code -> levels.taken().get(code.intValue())
+                                != levels.taken().get(first.intValue()))
+                        .map(byCode::get)
+                        // A level of a few rows has its company from the certified groups.
+                        .anyMatch(set -> rules.isThin(shared.applyAsInt(set, with))
+                                && !rules.isThin(shared.applyAsInt(set, 0))));
     }
 
     /** The rows that share a value all lie among the zeros, or in one half of the others. */

@@ -15,7 +15,7 @@ import org.larkspur.site.survey.RowTest;
  * @param columns those that it reads
  * @param nonZero takes those of its rows in which its amount, if it has one, is not 0
  * @param isSecret whether a sum over its rows is more than a count, or is a count of an undeclared label
- * @param edge if its rows are those up to an edge that the analyst could have placed elsewhere on the tree
+ * @param split if its rows are those up to an edge, or of some levels, and another job could take a few more
  * @param isValue whether its rows are those with one value of a number. Its cells are judged only where they select another amount
  */
 record RowClass(
@@ -24,7 +24,7 @@ record RowClass(
         Set<RowTest> nonZero,
         Optional<StoredColumn> amount,
         boolean isSecret,
-        Optional<Split.AtEdge> edge,
+        Optional<Split> split,
         boolean isValue) {
     static final RowClass ALL = of(Set.of(), Set.of(), false);
 
@@ -49,8 +49,8 @@ record RowClass(
         return amount.isPresent() && nonZero.stream().anyMatch(test -> !test.equals(RowTest.known(test.value())));
     }
 
-    RowClass at(Split.AtEdge edge) {
-        return new RowClass(columns, rows, nonZero, amount, isSecret, Optional.of(edge), isValue);
+    RowClass at(Split own) {
+        return new RowClass(columns, rows, nonZero, amount, isSecret, Optional.of(own), isValue);
     }
 
     /** The cell over which this one's amount is summed, in a product with the other. */

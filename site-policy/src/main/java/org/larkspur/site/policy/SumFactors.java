@@ -32,8 +32,6 @@ final class SumFactors {
     /** An analyst can isolate each of so few values of a column, by its bins, its curves and itself. */
     private static final int FEW_VALUES = 4;
 
-    private static final Set<RowOp> WAVES = Set.of(new RowOp.Unary(UnaryOp.SIN), new RowOp.Unary(UnaryOp.COS));
-
     /**
      * The classes of one column, by their numbers.
      *
@@ -67,8 +65,8 @@ final class SumFactors {
     private final Set<RowExpr> joints;
     private final Set<Split> splits;
 
-    /** The bands and waves of a fitted model's score. Analysts see only blurred sums of them. */
-    private final Set<RowExpr> blurred = new HashSet<>();
+    /** Those of a fitted model's score. Analysts see only blurred sums by them. */
+    private final Set<RowExpr> bands = new HashSet<>();
 
     private final Map<RecipeColumn, Value> values = new HashMap<>();
     private final Map<RowClass, Integer> numbers = new HashMap<>();
@@ -92,7 +90,7 @@ final class SumFactors {
         Set<RowExpr> scores = new HashSet<>();
         for (RowExpr step : roles.scoresAModel() ? RowExpr.inputsFirst(roots) : List.<RowExpr>of()) {
             if (step.op() instanceof RowOp.Product || step.inputs().stream().anyMatch(scores::contains)) {
-                (step.op().isLogical() || WAVES.contains(step.op()) ? blurred : scores).add(step);
+                (step.op().isLogical() ? bands : scores).add(step);
             }
         }
     }
@@ -174,7 +172,7 @@ final class SumFactors {
         while (!open.isEmpty()) {
             RecipeColumn column = open.peek();
             List<RecipeColumn> inputs =
-                    blurred.contains(column.step()) || values.containsKey(column) ? List.of() : column.inputs();
+                    bands.contains(column.step()) || values.containsKey(column) ? List.of() : column.inputs();
             inputs.stream().filter(input -> !values.containsKey(input)).forEach(open::push);
             if (open.peek().equals(column) && !values.containsKey(open.pop())) {
                 Value own = find(column, inputs);
@@ -258,8 +256,12 @@ final class SumFactors {
     private Value ofTest(RecipeColumn test, Set<StoredColumn> read) {
         RowTest passes = RowTest.nonZero(test.recipe());
         tests.computeIfAbsent(read, _ -> new HashSet<>()).add(passes);
-        return of(Stream.of(passes, passes.opposite()).map(side -> classOf(read, side)))
-                .plus(ofEdges(splitsBeneath(List.of(test)).stream(), false));
+        List<Split> own = splitsBeneath(List.of(test));
+        Stream<RowClass> ofLevels = own.stream()
+                .filter(split -> split instanceof Split.ByLevels && splits.contains(split))
+                .map(classOf(read, passes)::at);
+        return of(Stream.concat(Stream.of(passes, passes.opposite()).map(side -> classOf(read, side)), ofLevels))
+                .plus(ofEdges(own.stream(), false));
     }
 
     private Value ofChoice(List<RecipeColumn> inputs, List<Value> parts) {
