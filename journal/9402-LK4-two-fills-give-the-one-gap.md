@@ -20,9 +20,12 @@ Setting `fills` in the schema, as the manual advised, did the same with one PCA 
 | Put the fills into a version's name, so that the same rows can wait | Every stored version with `fills` would get another name |
 | Allow a change until the first fill has been used | More state that a site must never lose |
 
+**A wrong guess.** The first version took the gaps to lie in the last of the lenders' common bins. They lie in their own lender's top bin, and another lender's values may go higher.
+It would have refused such a model's exact measures, and where a cohort left a bin empty it gave the gaps two bins. That was found by reading, and has a test.
+
 **Cost.** A model with a mean for its fill has only its blurred measures on a cohort in which some part has 1 to 49 gaps, such as one month. A warning says so. Lenders whose fills differ can agree on one only with their next rows, and a partner only when every linked range changes.
 
-**Still open.** A fill that no schema names follows the first batch, so a rewrite can move it, also for a segment that the rewrite does not touch. An old model's bins of a logarithm or a ratio are not compared with the top bin. Neither was tried.
+**Still open.** A fill that no schema names follows the first batch, so a rewrite can move it, also for a segment that the rewrite does not touch. An old model's bins of a ratio are not compared with the top bin. Neither was tried.
 
 **Tests.** `LibraryBinsTest`: `theSiteItselfTakesNoOtherFillOfAFewGaps`, `norAModelsBinsThatLeaveThemOutOfTheTopOne`, `anotherFillIsNotServedOnTheSameRows` and `norInASegmentThatHasNoNewRows`. `test_gaps.py` has the warning.
 `theSchemaGivesThemOne` now publishes its fill with new rows. The cases `old_model_fills_a_new_gap_otherwise` and `first_agreed_fill_gives_the_one_gap` pass.

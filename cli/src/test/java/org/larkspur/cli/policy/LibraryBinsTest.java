@@ -267,6 +267,39 @@ class LibraryBinsTest {
     }
 
     @Test
+    void norSuchBinsOfALogarithm() throws IOException {
+        lacksDebt = row -> row == 1;
+        Lender south = open("south", 1000);
+        RowExpr logged = LOANS.select(1).map(UnaryOp.LOG);
+        RowExpr top = test(logged, BinaryOp.GREATER, 6);
+
+        assertThat(incomeIn(top.zip(BinaryOp.OR, logged.map(UnaryOp.IS_NAN)).times(Matrix.scalar(0.3)), south))
+                .isInstanceOf(Cells.class);
+        assertThat(incomeIn(top.times(Matrix.scalar(0.3)), south)).isEqualTo(Refusal.CLOSE_BINS);
+    }
+
+    /** The south's few gaps lie in its own top bin, and the north has others above that. The short loans have no small debts. */
+    @Test
+    void theGapsOfALenderWithLowValuesStayInOneBinOfAModel() throws IOException {
+        wholeDebt = row -> row % 4 == 0 ? 30 + row / 4 % 8 * 10 : 10 + row % 9 * 10;
+        open("north", 4000);
+        lacksDebt = row -> row == 0;
+        wholeDebt = row -> row % 4 == 0 ? 30 + row / 4 % 3 * 10 : 10 + row % 5 * 10;
+        Lender south = open("south", 2000);
+
+        Map<String, Object> args = Map.of("data", "loans", "columns", "debt", "encodings", "1", "where", "months < 36");
+        Matrix bins = output(Consortium.run("prepare", args, lenders), "model_encoding");
+        RowExpr own = test(LOANS.select(1), BinaryOp.GREATER, 40)
+                .zip(BinaryOp.AND, test(LOANS.select(1), BinaryOp.LESS_OR_EQUAL, 50))
+                .zip(BinaryOp.OR, LOANS.select(1).map(UnaryOp.IS_NAN));
+
+        assertThat(IntStream.range(0, bins.rows() / 2).filter(bin -> bins.get(bin, 3) == 1))
+                .singleElement()
+                .matches(bin -> bins.get(bin, 2) == 50, "ends at the south's highest debt");
+        assertThat(incomeIn(own.times(Matrix.scalar(0.3)), south)).isInstanceOf(Cells.class);
+    }
+
+    @Test
     void norAClipThatIsConstantInEachBinAboveTheFill() throws IOException {
         lacksDebt = row -> row == 1;
         wholeDebt = row -> 18 + row % 52;

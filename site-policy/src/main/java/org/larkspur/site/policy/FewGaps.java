@@ -64,7 +64,8 @@ final class FewGaps {
                 : readsSeveralColumns(roots) ? roots : List.of();
         Stream<StoredColumn> misplaced = RecipeColumn.beneath(mixed, isOpaque).stream()
                 .filter(isOpaque.negate())
-                .flatMap(step -> Stream.concat(filledOtherwise(step, division), binnedOtherwise(step, division)));
+                .flatMap(step ->
+                        Stream.concat(filledOtherwise(step, division), binnedOtherwise(step, division, splits)));
         Stream<StoredColumn> clipped = RecipeColumn.beneath(roots, isOpaque).stream()
                 .filter(step -> Splits.isClip(step) && !isOpaque.test(step))
                 .flatMap(clip -> shownByClip(clip, division));
@@ -88,26 +89,24 @@ final class FewGaps {
     }
 
     /** A model's score is a product of its bins and their points. The pools of levels are judged with the other splits. */
-    private Stream<StoredColumn> binnedOtherwise(RecipeColumn score, Division division) {
+    private Stream<StoredColumn> binnedOtherwise(RecipeColumn score, Division division, Splits splits) {
         return (score.step().op() instanceof RowOp.Product ? score.inputs() : List.<RecipeColumn>of())
                 .stream()
-                        .filter(bin -> bin.step().op().isLogical() && comparesOneColumn(bin))
+                        .filter(bin -> bin.step().op().isLogical()
+                                && bin.storedBeneath().size() == 1)
                         .flatMap(bin -> bin.storedBeneath().stream()
                                 .filter(column ->
                                         Codes.of(column.declarationIn(snapshot)).isEmpty()
                                                 && ifFew(column, division).isPresent()
-                                                && partsGapsFromTop(bin.recipe())));
+                                                && RecipeColumn.beneath(List.of(bin), _ -> false).stream()
+                                                        .noneMatch(splits::isListed)
+                                                && partsGapsFromTop(bin.recipe(), column)));
     }
 
-    private static boolean comparesOneColumn(RecipeColumn test) {
-        List<RecipeColumn> compared = test.logic().stream()
-                .filter(step -> !step.step().op().isLogical() && step.step().variesByRow())
-                .toList();
-        return compared.size() == 1 && compared.getFirst().stored().isPresent();
-    }
-
-    private static boolean partsGapsFromTop(RowExpr test) {
-        return passes(test, Double.NaN) != passes(test, Double.MAX_VALUE);
+    /** Another lender's values may go higher, and have further bins. */
+    private boolean partsGapsFromTop(RowExpr test, StoredColumn column) {
+        double top = column.tableIn(snapshot).statistics(column.index()).max();
+        return passes(test, Double.NaN) != passes(test, top);
     }
 
     private static boolean passes(RowExpr test, double value) {
