@@ -20,6 +20,9 @@ The client warns once, and keeps the changes in `repairs_`. It no longer reruns 
 
 `means` by a column's bins has the same need for an amount that is often 0. After a refusal it tries once more, with bins that have enough such amounts. `correlation.dml` lost its own search for rare pairs.
 
+**What an independent model-run test found in the first version.** Moved knots and edges were not reported. And that second try of `means` pooled a thin level with its neighbour, where a fit pools it with the first bin: the two gave one loan's fee.
+It also put thin gaps in the top bin, which gave one debt. It now gives up only edges. For the same reason, gaps take the certified fill only if no bin above it is mostly one value.
+
 **Still open.** `min_frequency` pools rare levels with each other, so a fit with it and one without can still give a thin level other company. That was reasoned about, and not tried.
 `leave_one_lender_out` repairs each fit by itself, so without the smallest lender a model can have further columns.
 

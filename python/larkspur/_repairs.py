@@ -10,6 +10,8 @@ LEFT_OUT = "left out"
 CHANGES = {
     "was left out for a thin cell": LEFT_OUT,
     "had thin bins merged": "bins merged",
+    "had edges moved": "edges moved",
+    "had a knot moved": "knot moved",
     "lost its missing indicator": "no missing indicator",
     "lost a clip": "not clipped at {}",
     "lost a knot": "knot at {} removed",

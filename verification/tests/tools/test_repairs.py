@@ -31,6 +31,8 @@ def _loans():
     has_fee = np.where(north & (loans.card == 1), np.cumsum(loans.card) <= 3, random.random(ROWS) < 0.3)
     loans["fee"] = has_fee * random.uniform(10, 90, ROWS).round(2)
     loans["arrears"] = (random.random(ROWS) < 0.08) * random.uniform(100, 900, ROWS).round(2)
+    loans["calls"] = np.where(loans.debt.isna(), np.nan, random.integers(0, 16, ROWS))
+    loans["toll"] = np.where(north & (loans.home == "tent"), few, random.random(ROWS) < 0.3) * random.uniform(1, 9, ROWS).round(2)
     return loans
 
 
@@ -64,16 +66,19 @@ def test_thin_gaps_take_the_certified_fill_and_lose_their_indicator(client):
     assert model.repairs_ == {"debt": ["gaps filled with 500", "no missing indicator"]}
 
 
-def test_but_not_in_place_of_a_mean_that_was_asked_for(client):
+def test_but_not_beside_bins_of_one_value(client):
+    assert logit(client, ["income", "calls"]).repairs_ == {"calls": ["left out"]}
+
+
+def test_nor_in_place_of_a_mean_that_was_asked_for(client):
     assert logit(client, ["income", "debt"], impute="mean").repairs_ == {"debt": ["left out"]}
 
 
 def test_a_splines_thin_knots_move_to_rounder_edges_while_there_are_any(client):
-    moved = LogisticRegression(penalty=None, client=client).fit("loans", "bad", ["spline(age, 3)"])
-    assert_matches_statsmodels(moved, LOANS)
-    assert moved.repairs_ == {} and len(moved.feature_names_) == 3
+    moved = logit(client, ["spline(age, 3)"])
+    assert moved.repairs_["spline(age, 3)[3]"] == ["knot moved"] and len(moved.feature_names_) == 3
     fewer = logit(client, ["spline(age, 8)"])
-    assert all(change.endswith("removed") for own in fewer.repairs_.values() for change in own)
+    assert any(change.endswith("removed") for own in fewer.repairs_.values() for change in own)
     assert_allclose(np.diff(fewer.preprocess({"age": [10.0, 70]}).sum(axis=1)), 60)
 
 
@@ -107,3 +112,7 @@ def test_the_means_of_a_sparse_amount_get_wider_bins(client):
     bins = pd.cut(LOANS.income, [-np.inf, *table.upper])
     assert 1 < len(table) < 10
     assert_allclose(table.arrears, LOANS.groupby(bins).arrears.mean(), rtol=1e-9)
+
+
+def test_but_no_pool_of_levels_that_a_fit_would_not_make(client):
+    assert client.means("loans", "toll", by="home").toll.isna().all()
