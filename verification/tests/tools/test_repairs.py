@@ -14,7 +14,7 @@ ROWS = 8000
 
 
 def _loans():
-    """Only the north has thin cells. Each is planted: `few` marks three of its defaults."""
+    """Each thin cell is planted: `few` marks three of the north's defaults."""
     random, north = np.random.default_rng(9410), np.arange(ROWS) < ROWS // 2
     bad = random.random(ROWS) < 0.25
     few = np.isin(np.arange(ROWS), np.flatnonzero(bad)[:3])
@@ -33,6 +33,9 @@ def _loans():
     loans["arrears"] = (random.random(ROWS) < 0.08) * random.uniform(100, 900, ROWS).round(2)
     loans["calls"] = np.where(loans.debt.isna(), np.nan, random.integers(0, 16, ROWS))
     loans["toll"] = np.where(north & (loans.home == "tent"), few, random.random(ROWS) < 0.3) * random.uniform(1, 9, ROWS).round(2)
+    gaps = np.where(bad, few | np.isin(np.arange(ROWS), np.flatnonzero(bad)[-3:]), random.random(ROWS) < 0.1)
+    loans["score"] = np.where(gaps, np.nan, random.normal(np.where(north, 620, 680), 30).round(1))
+    loans["weight"] = random.uniform(1, 2, ROWS).round(2)
     return loans
 
 
@@ -42,7 +45,7 @@ LOANS = _loans()
 @pytest.fixture(scope="module")
 def client(tmp_path_factory):
     books = {"north": LOANS[: ROWS // 2], "south": LOANS[ROWS // 2 :]}
-    with cluster_of(tmp_path_factory.mktemp("repairs"), books, LIBRARY | {"segments": {}}) as cluster:
+    with cluster_of(tmp_path_factory.mktemp("repairs"), books, LIBRARY | {"segments": {}, "weights": {"loans": ["weight"]}}) as cluster:
         yield larkspur.connect(cluster.folder)
 
 
@@ -70,6 +73,10 @@ def test_but_not_beside_bins_of_one_value(client):
     assert logit(client, ["income", "calls"]).repairs_ == {"calls": ["left out"]}
 
 
+def test_nor_where_each_lender_needs_its_own(client):
+    assert logit(client, ["income", "score"]).repairs_ == {"score": ["left out"]}
+
+
 def test_nor_in_place_of_a_mean_that_was_asked_for(client):
     assert logit(client, ["income", "debt"], impute="mean").repairs_ == {"debt": ["left out"]}
 
@@ -87,6 +94,12 @@ def test_a_thin_tail_is_neither_clipped_nor_a_bin(client):
     assert clipped.preprocess({"age": [70.0]}).age.item() == 70
     binned = logit(client, ["age"], encoding="onehot", bins=[30, 50])
     assert list(binned.feature_names_) == ["age=(30, inf)"]
+
+
+def test_the_edges_of_a_weighted_fit_move_too(client):
+    model = Ridge(encoding="onehot", bins=3, client=client)
+    with pytest.warns(UserWarning, match="'age': edges moved"):
+        assert len(model.fit("loans", "bad", ["age"], sample_weight="weight").coef_) == 2
 
 
 @pytest.mark.parametrize("columns", [["card", "fee"], ["fee", "card"]])
