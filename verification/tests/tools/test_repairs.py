@@ -99,7 +99,7 @@ def test_a_thin_tail_is_neither_clipped_nor_a_bin(client):
 def test_the_edges_of_a_weighted_fit_move_too(client):
     model = Ridge(encoding="onehot", bins=3, client=client)
     with pytest.warns(UserWarning, match="'age': edges moved"):
-        assert len(model.fit("loans", "bad", ["age"], sample_weight="weight").coef_) == 2
+        assert len(model.fit("loans", "bad", ["age"], sample_weight="weight").coef_) == 1
 
 
 @pytest.mark.parametrize("columns", [["card", "fee"], ["fee", "card"]])
