@@ -563,6 +563,7 @@
 - [9219](9219-a-column-named-intercept.md) leave_one_lender_out lost a column named intercept
 - [9400](9400-WA16-the-rarer-value-as-the-default-fill.md) WA16: The default fill was a column's rarer value
 - [9401](9401-WA8-gaps-joined-the-best-band.md) WA8: Borrowers whom the bureau lacks shared a bin with its best scores
+- [9410](9410-repairs-for-thin-cells.md) A fit repairs its encoding before the sites would refuse it
 
 ## Partners' columns (`joins`)
 
