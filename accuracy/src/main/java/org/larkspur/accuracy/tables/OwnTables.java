@@ -14,6 +14,7 @@ import org.larkspur.algebra.Matrix;
 import org.larkspur.algebra.fragment.Fragment;
 import org.larkspur.algebra.fragment.MomentTable;
 import org.larkspur.algebra.id.DatasetName;
+import org.larkspur.algebra.rows.Cohort;
 import org.larkspur.algebra.rows.Design;
 import org.larkspur.algebra.rows.RowExpr;
 import org.larkspur.planner.Question;
@@ -32,10 +33,17 @@ public final class OwnTables {
     private final Lru<RowExpr, Design> designs = new Lru<>(TABLES_REMEMBERED);
     private final ColumnSizes sizes = new ColumnSizes();
     private final OwnSums sums;
-    private final Set<RowExpr> stoodIn = new HashSet<>();
+    private final Set<Columns> stoodIn = new HashSet<>();
 
     /** One of them, and how far a perturbed run's cells are from its own. */
     record Twin(Fragment own, List<CellErrors> errors) {}
+
+    /** What a table and the products with it have in common. */
+    private record Columns(Cohort cohort, RowExpr columns) {
+        static Columns of(Fragment table) {
+            return new Columns(table.cohort(), columnsOf(table));
+        }
+    }
 
     /** @param isExact whether a recipe has the same bits in every engine */
     public static OwnTables standingIn(Predicate<RowExpr> isExact) {
@@ -100,7 +108,7 @@ public final class OwnTables {
 
     /** Then its cells are known to be continuous in all that rounding moves. */
     public boolean isStandingIn(Question own) {
-        return isWideTable(own.fragment()) ? stoodIn.contains(columnsOf(own.fragment())) : sums.isStandingIn(own);
+        return isWideTable(own.fragment()) ? stoodIn.contains(Columns.of(own.fragment())) : sums.isStandingIn(own);
     }
 
     /** The nearest, since the script may have several that differ only in their numbers. */
@@ -142,7 +150,7 @@ public final class OwnTables {
     }
 
     void standsIn(Twin twin) {
-        stoodIn.add(columnsOf(twin.own));
+        stoodIn.add(Columns.of(twin.own));
     }
 
     private Design designOf(RowExpr columns) {
