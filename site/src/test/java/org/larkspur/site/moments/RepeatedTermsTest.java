@@ -160,7 +160,7 @@ class RepeatedTermsTest {
     @Test
     void aCohortsTableKeepsItsDigitsWhenItIsShared() {
         Matrix book = Cellwise.tabulate(5000, COLS, (row, col) -> switch (col) {
-            case 0 -> row % 3 == 0 ? 0 : rate(6.76, 7.98);
+            case 0 -> row % 3 == 0 ? 0 : rate(6.38, 8.67);
             case 1 -> row % 3 == 0 ? 0 : 1;
             default -> random.nextDouble();
         });
