@@ -16,4 +16,4 @@ The finder's net is now exact to the last bit, and is returned.
 Two tests asserted the old sizes, and now assert the new: one in `CancelledCellsTest`, and one in `EvaluatorTest`, whose uncancelled column now has a mean that is not zero.
 
 **Cost.** The kernel of X'y takes 1.4 times as long on prepared columns, and 4 times on stored ones, for each vector. Many replies carry a size for each cell.
-A net of rounded terms, such as amounts times shares, is refused if it keeps less than about a millionth of their magnitudes.
+A net of rounded terms, such as amounts times shares, is refused if it keeps less than a few ten-millionths of their magnitudes.

@@ -13,4 +13,4 @@ The manual admits three ways to a number that another engine does not give. Each
 | A small fraction beside large ones | [5503](5503-K12-printing-only-checked-digits.md) | The result is within its stated error by the norm. Nothing tells such a cell from a coefficient that is zero, so a test of each cell would refuse ordinary fits |
 
 So the first, third, fourth and fifth cannot be mended without refusing honest work, or are right by the promise. The second has an untried and costly remedy, and no script is known that it would mend:
-`UnfollowedTiesTest` holds a script of that kind to exact arithmetic or NumPy.
+`test_ties.py` holds scripts with a clamp or a pole in a late turn to exact arithmetic or NumPy.
