@@ -266,6 +266,13 @@
 - [8800](8800-tied-vectors-are-turned.md) E50: tied vectors are turned
 - [8806](8806-a-wrong-answer-beyond-the-range.md) A wrong answer beyond the range of doubles *(record)*
 - [8920](8920-a-second-look-at-the-span-and-the-ties.md) A second look at the span, the ties and the links *(record)*
+- [9000](9000-keep-the-digits-or-state-the-loss.md) A site keeps a sum's digits, or states their loss
+- [9001](9001-WA1-a-product-cancelled-unnoticed.md) WA1: a product cancelled unnoticed
+- [9002](9002-WA2-a-guessed-pivot-rounded-a-fit.md) WA2: a guessed pivot rounded a fit
+- [9003](9003-WA3-a-shared-table-rounded-a-cohort.md) WA3: a shared table rounded a cohort
+- [9004](9004-WA14-rounding-that-overflowed-in-all-runs.md) WA14: rounding that overflowed in all runs
+- [9005](9005-the-fuzzer-on-few-values.md) The fuzzer on columns with few values, and 50 million such rows *(record)*
+- [9006](9006-three-limits-of-the-accuracy-check.md) Three admitted limits of the accuracy check *(record)*
 
 ## A site's scan and its kernels (`scan`)
 
