@@ -647,6 +647,11 @@
 - [9126](9126-RO9-a-restored-ledger-left-a-range-out.md) RO9: after a restore, a job lacked a forgotten lender's range
 - [9128](9128-LK14-old-terms-readmitted-an-analyst.md) LK14: a partner's old `mark_dir` readmitted an analyst
 - [9129](9129-LK15-a-removed-lenders-range-was-read-again.md) LK15: a removed lender's range was read again
+- [9131](9131-LK17-opting-in-again-opened-a-closed-range.md) LK17: opting in again opened a closed range
+- [9132](9132-LK18-another-datasets-erasure-opened-a-range.md) LK18: an erasure in another dataset opened a closed range
+- [9133](9133-ST19-another-datasets-erasure-ended-a-join.md) ST19: an erasure in another dataset ended the joins on a waiting view
+- [9134](9134-LK19-erasing-after-going-back-gave-the-row.md) LK19: going back and then erasing gave the erased row
+- [9135](9135-ER12-a-withdrawal-before-the-upgrade-kept-the-range.md) ER12: a withdrawal before the upgrade left the range at the partner
 - [9504](9504-WA4-folds-that-a-name-did-not-tell.md) WA4: a kept product had other folds than its name said
 - [9505](9505-WA10-a-linked-rows-fold-follows-its-borrower.md) WA10: loans changed folds when others left
 - [9506](9506-LK11-a-withdrawn-lender-stops-exchanging.md) LK11: withdrawing an opt-in did not end a running job
@@ -784,6 +789,7 @@
 - [9124](9124-RO4-a-view-answered-from-a-withdrawn-export.md) RO4: a view went on answering from a withdrawn export
 - [9125](9125-RO7-two-dates-were-later-than-their-rows.md) RO7: two kinds of date were later than their rows
 - [9127](9127-ST8-a-waiting-views-job-could-not-be-repeated.md) ST8: a job on a waiting view could not be repeated after one publication
+- [9136](9136-LK30-going-back-beyond-an-erasure.md) LK30: going back beyond an erasure can give the erased row
 - [9200](9200-a-site-says-that-it-has-newer-rows.md) A site says that it has newer rows
 - [9404](9404-RO10-old-disks-undo-a-fill.md) RO10: Old disks undid a published fill in silence
 - [9511](9511-ER9-two-datasets-of-a-book-share-a-column.md) ER9: a column that two datasets share blocked an erasure
@@ -905,6 +911,7 @@
 - [8951](8951-the-residuals-39-round-trips.md) The residual's 39 round trips
 - [9101](9101-one-check-of-what-an-answer-rests-on.md) One check of what an answer rests on
 - [9113](9113-ER1-a-job-completed-on-erased-rows.md) ER1: a job completed with erased rows
+- [9130](9130-HA23-a-long-wait-failed-as-the-partner-returned.md) HA23: a long wait failed as the partner returned
 - [9501](9501-WA13-a-shared-sum-is-never-reset.md) WA13: a failed merge emptied a sum that other jobs shared
 - [9517](9517-HA22-a-long-wait-and-the-wall-clock.md) HA22: a long wait did not end after the leader's clock was set back
 - [9600](9600-HA6-a-fault-ended-the-dispatchers-reviews.md) HA6: One fault ended the dispatcher's reviews for the term
