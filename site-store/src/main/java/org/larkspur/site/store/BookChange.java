@@ -60,6 +60,7 @@ final class BookChange {
         this.whole = stepFrom(site.last(), Changes.WHOLE);
         long[] arrived = whole.turnover.arrived().stream()
                 .mapToLong(RowSample.Row::position)
+                .filter(whole.turnover::hasTakenAKey)
                 .toArray();
         this.isNew = row -> Arrays.binarySearch(arrived, row) >= 0;
     }

@@ -172,7 +172,7 @@ record ClassTable(Optional<SegmentedTable> stored, BookGroups groups, List<Parti
     /**
      * Leaves out every view but the whole book if they cut the rows too finely for the memory.
      *
-     * @param isNew of the rows that have arrived
+     * @param isNew of the rows that have arrived in the place of another with their key
      */
     Census count(Set<Integer> views, LongPredicate isNew) throws IOException {
         Map<Known, Long> counts = new LinkedHashMap<>();

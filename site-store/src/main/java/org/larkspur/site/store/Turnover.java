@@ -57,6 +57,9 @@ final class Turnover {
     private final int threshold;
 
     private final BitSet changedFlags = new BitSet();
+    /** By their places in the later version, the arrivals whose keys the earlier one has too. */
+    private final BitSet underOldKeys = new BitSet();
+
     private boolean keepsAllButFlags;
     private boolean keepsOldRows;
     private boolean hasCopies;
@@ -115,6 +118,11 @@ final class Turnover {
             return after.rows() > before.rows() ? Kind.APPEND : Kind.NONE;
         }
         return keepsAllButFlags ? Kind.FLAGS : Kind.REWRITE;
+    }
+
+    /** Of an arrival's place. If not, and its key was served before, the row has come back from a withdrawn version. */
+    boolean hasTakenAKey(long position) {
+        return position < underOldKeys.length() && underOldKeys.get((int) position);
     }
 
     /** By their places among the book's flags. */
@@ -223,6 +231,9 @@ final class Turnover {
                 || (differing == common.length && !hasOnlyFlags)
                 || (!wasServed && earlier.hidesChanges(old.position()))) {
             arrived.add(rowOf(fresh, null));
+            if (old != null) {
+                underOldKeys.set(Math.toIntExact(fresh.position()));
+            }
         } else if (flags > 0
                 && !hadMatured.test(fresh.key())
                 && !(earlier.isAmongNewest(old.position()) && mayUndoArrival(old, fresh))) {

@@ -276,6 +276,23 @@ class RollingBookTest {
                 .isEqualTo(Map.of("all", dayOf(3), "year", dayOf(1), "sex", dayOf(3)));
     }
 
+    /** The next month's loans lie in another segment, and make the export no near copy of the withdrawn one. */
+    @Test
+    void theLoansOfAWithdrawnExportAreNotNewWhenTheyComeAgain() throws IOException {
+        site.declaresOutcome = false;
+        site.yearCuts = List.of(1.0, 3.0, 5.0);
+        site.start(book).store.keepOldVersions(2);
+        add(1000).values().forEach(row -> row[RollingSite.YEAR] = 4);
+        site.publish(book);
+        site.publish(book.headMap(4000L));
+
+        book.remove(4007L);
+        add(1000).values().forEach(row -> row[RollingSite.YEAR] = 6);
+        site.publish(book);
+
+        assertThat(List.of(site.rowsFor(), site.rowsFor("year"))).containsExactly(5999L, 4000L);
+    }
+
     @Test
     void aSiteThatAdmitsAnyScriptServesAtOnce() throws IOException {
         site.needsApprovals = false;
