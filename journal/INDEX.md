@@ -790,6 +790,7 @@
 - [9125](9125-RO7-two-dates-were-later-than-their-rows.md) RO7: two kinds of date were later than their rows
 - [9127](9127-ST8-a-waiting-views-job-could-not-be-repeated.md) ST8: a job on a waiting view could not be repeated after one publication
 - [9136](9136-LK30-going-back-beyond-an-erasure.md) LK30: going back beyond an erasure can give the erased row
+- [9137](9137-LK31-withdrawn-loans-counted-as-never-served.md) LK31: the loans of a withdrawn export counted as never served
 - [9200](9200-a-site-says-that-it-has-newer-rows.md) A site says that it has newer rows
 - [9404](9404-RO10-old-disks-undo-a-fill.md) RO10: Old disks undid a published fill in silence
 - [9511](9511-ER9-two-datasets-of-a-book-share-a-column.md) ER9: a column that two datasets share blocked an erasure
@@ -1160,4 +1161,5 @@
 - [8801](8801-the-quick-tests.md) The quick tests
 - [8960](8960-the-analysts-pages-shortened.md) 8960: The analyst's pages, shortened *(record)*
 - [8961](8961-a-second-cut-of-the-operators-pages.md) 8961: A second cut of the operators' pages *(record)*
+- [9104](9104-drawn-histories-of-two-lenders-and-a-partner.md) Drawn histories of two lenders and a partner
 - [9605](9605-which-admitted-losses-have-a-fix-left.md) Which admitted losses and wrong answers have a fix left
