@@ -18,6 +18,7 @@ from selenium.webdriver.support.select import Select
 
 from ...harness.cluster import eventually
 from ...harness.command import larkspur as command
+from ..known.marks import known_issue
 from .badly_scaled import LOANS, SPLIT
 from .browser import Browser
 
@@ -332,7 +333,7 @@ def test_a_control_that_fails_says_so_and_shows_what_holds(page, client):
     with offline(page):
         for priority in "75":
             Select(menu).select_by_visible_text(priority)
-            page.find(".problem", "That was not done")
+            page.find(".problem", "That may not have been done")
             eventually(lambda: menu.get_property("value") == "0", 60, "the menu to go back")
 
     page.visit(f"#/jobs/{job.id}")
@@ -368,16 +369,118 @@ def test_arrow_keys_on_a_priority_lose_no_step_on_a_slow_link(page, client, name
     later.cancel()
 
 
-def test_a_site_that_is_too_small_for_a_label_is_named_beneath_the_map(page):
-    shrink = """const real = fetch;
-        window.fetch = async (...call) => {
-            const reply = await real(...call);
-            if (!call[0].endsWith("/datasets")) return reply;
+def edit_replies(page, path, statements):
+    """Until the next test, the JavaScript may change the `body` of each reply to a `url` with that path. `calls` counts them."""
+    page.driver.execute_script(f"""const real = fetch;
+        let calls = 0;
+        window.fetch = async (...call) => {{
+            const [url, reply] = [new URL(call[0]), await real(...call)];
+            if (url.pathname !== "/v1{path}" || !reply.ok) return reply;
             const body = await reply.json();
-            body.datasets.forEach((dataset) => (dataset.federation_map[0].rows = 7));
-            return Response.json(body);
-        };"""
-    page.driver.execute_script(shrink)
+            calls++;
+            {statements};
+            return Response.json(body, {{headers: reply.headers}});
+        }};""")
+
+
+def test_a_result_and_a_dataset_show_their_dates(page, client):
+    job = client.without("west").run('write(mean(read("loans")[, 5]), "mean")').job_id
+    edit_replies(page, f"/jobs/{job}", 'Object.assign(body, {as_of: {north: "2024-12-31"}, newer_rows_at: ["north"]})')
+    edit_replies(page, "/datasets", 'body.datasets.forEach((each) => (each.federation_map[0].as_of = {all: "2025-03-31"}))')
+
+    page.visit(f"#/jobs/{job}")
+    page.find(".title .note", "Without west")
+    assert {"2024-12-31", "no stated date"} <= set(page.texts("dd"))
+    page.find("p.note", "newer rows at north")
+    page.visit("#/data")
+    page.find(".columns summary").click()
+    page.find(".columns .dates", "2025-03-31 at north")
+
+
+def test_an_operator_can_reach_more_than_200_jobs(page):
+    burst = """const job = {analyst: "ada", state: "QUEUED", priority: 0, memory_bytes: 0, accepted_at: "2025-01-01T00:00:00Z"};
+        body.jobs = Array.from({length: Math.min(201, url.searchParams.get("limit"))}, (_, at) => ({...job, id: `job-${at + 1}`}))"""
+    edit_replies(page, "/operator/jobs", burst)
+    page.visit("#/operator")
+
+    page.find("button.newer").click()
+
+    page.find("button[data-path$='job-201']", "Cancel")
+
+
+def test_one_row_is_not_labelled_with_the_names_of_rows(page, client):
+    job = client.run('write(matrix(1, rows=2, cols=3), "means")').job_id
+    edit_replies(page, f"/jobs/{job}/outputs/-", 'body.row_names = ["", "(not finite)"]')
+    page.visit(f"#/jobs/{job}")
+
+    page.find(".vector")
+    assert page.texts(".vector .note") == ["1", "2", "3"]
+
+
+def test_the_list_is_held_still_under_the_focus_and_says_so(page, client):
+    focused = client.run("print(1)").job_id
+    page.find("h1").click()
+    page.driver.execute_script("arguments[0].focus()", page.find(f"a.job[href$='{focused}']"))
+    page.find(".lede", "Held still")
+    edit_replies(page, "/jobs", "window.refreshes = calls")
+
+    client.run("print(2)")
+    seen = page.driver.execute_script("return window.refreshes ?? 0")
+    eventually(lambda: page.driver.execute_script("return window.refreshes ?? 0") > seen + 2, 90, "two refreshes")
+
+    assert page.driver.switch_to.active_element.get_attribute("href").endswith(focused)
+
+
+def show_as_running(page, client, changes):
+    job = client.run("print(1)").job_id
+    edit_replies(page, f"/jobs/{job}/plan", "body.trips_are_known = true; body.estimate.round_trips = 15000")
+    edit_replies(page, f"/jobs/{job}", f'body.state = "RUNNING"; delete body.ended_at; {changes}')
+    page.visit(f"#/jobs/{job}")
+
+
+@known_issue("CO2: the time left counts a job's wait as its pace", symptom="for 100 round trips at each refresh")
+def test_the_time_left_follows_the_pace_since_a_wait(page, client):
+    waited_for_a_day = "body.started_at = new Date(Date.parse(body.accepted_at) - 864e5).toISOString()"
+    show_as_running(page, client, f"{waited_for_a_day}; body.stats.round_trips = Math.min(100 * calls, 7000)")
+
+    said = page.find(".progress .note", "about").text
+
+    assert not re.search(r"\d (h|d)", said), f"'{said}' for 100 round trips at each refresh"
+
+
+@known_issue("CO6: the plan of a long loop counts only the iterations that were rehearsed", symptom="2,000 times")
+def test_a_plan_counts_all_the_iterations_of_a_long_loop(page, client):
+    job = client.submit(DESCENT, {"iterations": 9000}, force={"loops": "step"})
+    job.cancel()
+    page.visit(f"#/jobs/{job.id}")
+
+    said = page.find(".step.combine", "times").text
+
+    assert "9,000 times" in said, said
+
+
+@known_issue("CO8: a running job's newest lines are scrolled out of sight", symptom="out of sight")
+def test_the_newest_printed_line_is_in_sight(page, client):
+    show_as_running(page, client, "body.printed = Array.from({length: 100}, (_, at) => `? iteration ${at + 1}`)")
+
+    lines = page.find(".printed pre", "iteration 1")
+
+    hidden = page.driver.execute_script("const [e] = arguments; return e.scrollHeight - e.scrollTop - e.clientHeight", lines)
+    assert hidden < 5, "the last line is out of sight"
+
+
+@known_issue("CO9: a refused job shows lines that it printed after the faulty one", symptom="beyond")
+def test_a_refused_job_shows_no_line_from_after_the_refusal(page, client):
+    job = client.submit('x = read("loans")[, 5]\ntotal = sum(x * (x > 0.85))\nprint("beyond")\nwrite(total, "total")')
+    page.visit(f"#/jobs/{job.id}")
+
+    page.find(".error h2", "at line 2")
+
+    assert page.texts(".printed pre") == [], page.texts(".printed pre")
+
+
+def test_a_site_that_is_too_small_for_a_label_is_named_beneath_the_map(page):
+    edit_replies(page, "/datasets", "body.datasets.forEach((dataset) => (dataset.federation_map[0].rows = 7))")
     page.visit("#/data")
     page.find(".small-sites", "north has 7 rows")
 

@@ -71,6 +71,7 @@ function block({ site, first_row, rows, version }, dataset) {
 function columns(dataset) {
   const holders = dataset.federation_map.map((range) => range.site);
   const where = holders.length > 3 ? plural(holders.length, "site") : holders.join(", ");
+  const dates = dataset.federation_map.filter(({ as_of }) => as_of?.all).map(({ site, as_of }) => `${as_of.all} at ${site}`);
   return html(
     "details.columns",
     html(
@@ -78,6 +79,7 @@ function columns(dataset) {
       html("strong", dataset.name),
       html("span.note", `${count(dataset.rows)} × ${dataset.columns.length}, at ${where}`),
     ),
+    dates.length > 0 && html("p.note.dates", `Rows as of ${dates.join("; ")}.`),
     html(
       "ol",
       dataset.schema.map(({ name, kind, levels }) =>

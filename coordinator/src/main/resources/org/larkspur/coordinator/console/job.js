@@ -52,6 +52,7 @@ function heading(job, cancel) {
     html("h1", title(job)),
     stateBadge(job),
     job.sites?.length > 0 && html("span.note", `Only ${job.sites.join(", ")}`),
+    job.without?.length > 0 && html("span.note", `Without ${job.without.join(", ")}`),
     !hasEnded(job) && html("button", { click: cancel }, "Cancel"),
   );
 }
@@ -153,6 +154,7 @@ function provenancePanel(job) {
     );
   const args = Object.entries(job.args).map(([name, value]) => [`$${name}`, String(value)]);
   const versions = Object.entries(job.versions);
+  const dates = versions.map(([site]) => [site, job.as_of?.[site] ?? "no stated date"]);
   return panel(
     "Provenance",
     "",
@@ -165,5 +167,8 @@ function provenancePanel(job) {
       ...args,
     ]),
     versions.length > 0 && [html("h3", "The version of each site's data"), facts(versions)],
+    Object.keys(job.as_of ?? {}).length > 0 && [html("h3", "Rows as of"), facts(dates)],
+    job.newer_rows_at?.length > 0 &&
+      html("p.note", `There are newer rows at ${job.newer_rows_at.join(", ")}, which this job did not read.`),
   );
 }

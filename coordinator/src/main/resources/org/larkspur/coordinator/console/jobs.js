@@ -21,8 +21,8 @@ export function jobsView(region) {
 
   return async () => {
     const { jobs, next } = await call(`/jobs?limit=${listed}`);
-    // A job stays in the list until it has ended. No row moves under the pointer, where a click would open another job.
-    const isInUse = region.querySelector("tbody:hover") !== null;
+    // A job stays in the list until it has ended. No row moves under the pointer or the focus, where another job would open.
+    const isInUse = region.querySelector("tbody:hover, tbody:focus-within") !== null;
     const staying = [...known.values()].map(({ job }) => job).filter((job) => isInUse || !hasEnded(job));
     const ids = new Set([...(isInUse ? [] : jobs), ...staying].map(({ id }) => id));
     known = new Map(await Promise.all([...ids].map((id) => describe({ id }))));
@@ -30,7 +30,7 @@ export function jobsView(region) {
     fill(
       region,
       html("h1", "Jobs"),
-      html("p.lede", next ? `Your latest ${listed}.` : "Only you can see your jobs."),
+      html("p.lede", next ? `Your latest ${listed}.` : "Only you can see your jobs.", html("span", isInUse && " Held still.")),
       html("section.panel.jobs", jobs.length ? table(headings, [...known.values()].map(row)) : noJobs()),
       html("p", next && html("button.older", { click: () => (listed += LISTED) }, "Show older jobs")),
     );

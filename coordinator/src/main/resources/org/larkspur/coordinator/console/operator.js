@@ -6,13 +6,17 @@ import { memory, moment } from "./format.js";
 import { stateBadge } from "./progress.js";
 
 const LISTED = 200;
+const MOST_LISTED = 10_000;
 const PRIORITIES = Array.from({ length: 19 }, (_, index) => 9 - index);
 const HEADINGS = ["Job", "Analyst", "State", ">Memory", ">Submitted", "Priority", ""];
 
 export function operatorView(region) {
   const [lede, jobList, analystList] = [html("p.lede"), html("div"), html("div")];
   const outcome = html("p.outcome", { role: "alert" });
-  region.append(html("h1", "All jobs"), lede, jobList, analystList, outcome);
+  const showMore = () => (listed = Math.min(2 * listed, MOST_LISTED));
+  const more = html("p", { hidden: "" }, html("button.newer", { click: showMore }, "Show newer jobs"));
+  region.append(html("h1", "All jobs"), lede, jobList, more, analystList, outcome);
+  let listed = LISTED;
   let jobsShown = [];
   let analystsShown = [];
   const sending = new Set();
@@ -25,7 +29,9 @@ export function operatorView(region) {
       report(`${subject}: ${done(await call(`/operator${path}`, method, body))}.`, false);
       return true;
     } catch (failure) {
-      report(`That was not done: ${failure.message}. It was for ${subject}.`, true);
+      // Without an answer, it may be only the reply that was lost.
+      const verdict = (failure.code ?? "UNAVAILABLE") === "UNAVAILABLE" ? "may not have been" : "was not";
+      report(`That ${verdict} done: ${failure.message}. It was for ${subject}.`, true);
       return false;
     }
   }
@@ -91,20 +97,22 @@ export function operatorView(region) {
   // No row moves while the pointer or the focus is in its table. The analysts lie below the jobs, and would move with them.
   return async () => {
     const changesBefore = changes;
-    const { jobs, priorities } = await call(`/operator/jobs?limit=${LISTED}`);
+    const limit = listed;
+    const { jobs, priorities } = await call(`/operator/jobs?limit=${limit}`);
     // A list that is older than a step would take that step back.
     if (sending.size > 0 || changes !== changesBefore) return true;
     const given = new Map(Object.entries(priorities));
-    jobsShown = isInUse(region) ? inPlace(jobs, !isInUse(analystList) && jobsShown.length < 2 * LISTED) : jobs;
+    jobsShown = isInUse(region) ? inPlace(jobs, !isInUse(analystList) && jobsShown.length < 2 * limit) : jobs;
     if (!isInUse(analystList)) {
       analystsShown = [...new Set([...jobsShown.map((job) => job.analyst), ...given.keys()])].sort();
     }
     const analystRows = analystsShown.map((name) => [name, priorityChoice(`/analysts/${name}`, given.get(name) ?? 0, name)]);
     lede.textContent = isInUse(region)
       ? "Held still while you use it."
-      : jobs.length === LISTED
-        ? `The oldest ${LISTED} that have not ended.`
+      : jobs.length === limit
+        ? `The oldest ${limit} that have not ended.`
         : "Those that have not ended.";
+    if (!isInUse(analystList)) more.hidden = jobs.length < limit || limit === MOST_LISTED;
     fill(jobList, html("section.panel.steady", jobsShown.length ? table(HEADINGS, jobsShown.map(jobRow)) : html("p.empty", "None just now.")));
     fill(
       analystList,

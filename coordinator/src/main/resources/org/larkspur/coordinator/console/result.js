@@ -72,8 +72,8 @@ function preview(name, whole) {
   );
 }
 
-function firstCells({ values, cols, row_names, col_names }) {
-  const names = cols === 1 && values.length > 1 ? row_names : (col_names ?? row_names);
+function firstCells({ values, rows, cols, row_names, col_names }) {
+  const names = rows > 1 ? row_names : cols > 1 ? col_names : (col_names ?? row_names);
   const entry = (value, index) =>
     html("span", html("span.note", names?.[index] || index + 1), html("code", (value < 0 ? "" : " ") + cell(value)));
   return html("div.vector.scroll", values.slice(0, VECTOR_CELLS).map(entry));
