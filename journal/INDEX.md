@@ -266,6 +266,13 @@
 - [8800](8800-tied-vectors-are-turned.md) E50: tied vectors are turned
 - [8806](8806-a-wrong-answer-beyond-the-range.md) A wrong answer beyond the range of doubles *(record)*
 - [8920](8920-a-second-look-at-the-span-and-the-ties.md) A second look at the span, the ties and the links *(record)*
+- [9000](9000-keep-the-digits-or-state-the-loss.md) A site keeps a sum's digits, or states their loss
+- [9001](9001-WA1-a-product-cancelled-unnoticed.md) WA1: a product cancelled unnoticed
+- [9002](9002-WA2-a-guessed-pivot-rounded-a-fit.md) WA2: a guessed pivot rounded a fit
+- [9003](9003-WA3-a-shared-table-rounded-a-cohort.md) WA3: a shared table rounded a cohort
+- [9004](9004-WA14-rounding-that-overflowed-in-all-runs.md) WA14: rounding that overflowed in all runs
+- [9005](9005-the-fuzzer-on-few-values.md) The fuzzer on columns with few values, and 50 million such rows *(record)*
+- [9006](9006-three-limits-of-the-accuracy-check.md) Three admitted limits of the accuracy check *(record)*
 
 ## A site's scan and its kernels (`scan`)
 
@@ -559,8 +566,11 @@
 - [9215](9215-N8-standard-errors-without-a-bound.md) N8: standard errors were estimates with no bound
 - [9216](9216-WA17-a-lenders-column-for-the-partners.md) WA17: score took a lender's column for the partner's
 - [9217](9217-where-able-named-a-request-id-that-failed.md) where_able named a request id that then failed
+- [9218](9218-HA18-correlation-of-400-columns.md) HA18: correlation of 400 columns was refused
+- [9219](9219-a-column-named-intercept.md) leave_one_lender_out lost a column named intercept
 - [9400](9400-WA16-the-rarer-value-as-the-default-fill.md) WA16: The default fill was a column's rarer value
 - [9401](9401-WA8-gaps-joined-the-best-band.md) WA8: Borrowers whom the bureau lacks shared a bin with its best scores
+- [9410](9410-repairs-for-thin-cells.md) A fit repairs its encoding before the sites would refuse it
 
 ## Partners' columns (`joins`)
 
@@ -637,6 +647,11 @@
 - [9126](9126-RO9-a-restored-ledger-left-a-range-out.md) RO9: after a restore, a job lacked a forgotten lender's range
 - [9128](9128-LK14-old-terms-readmitted-an-analyst.md) LK14: a partner's old `mark_dir` readmitted an analyst
 - [9129](9129-LK15-a-removed-lenders-range-was-read-again.md) LK15: a removed lender's range was read again
+- [9131](9131-LK17-opting-in-again-opened-a-closed-range.md) LK17: opting in again opened a closed range
+- [9132](9132-LK18-another-datasets-erasure-opened-a-range.md) LK18: an erasure in another dataset opened a closed range
+- [9133](9133-ST19-another-datasets-erasure-ended-a-join.md) ST19: an erasure in another dataset ended the joins on a waiting view
+- [9134](9134-LK19-erasing-after-going-back-gave-the-row.md) LK19: going back and then erasing gave the erased row
+- [9135](9135-ER12-a-withdrawal-before-the-upgrade-kept-the-range.md) ER12: a withdrawal before the upgrade left the range at the partner
 - [9504](9504-WA4-folds-that-a-name-did-not-tell.md) WA4: a kept product had other folds than its name said
 - [9505](9505-WA10-a-linked-rows-fold-follows-its-borrower.md) WA10: loans changed folds when others left
 - [9506](9506-LK11-a-withdrawn-lender-stops-exchanging.md) LK11: withdrawing an opt-in did not end a running job
@@ -709,6 +724,8 @@
 - [9502](9502-WA5-borrowers-in-narrow-floats.md) WA5: borrowers in 32-bit floats met strangers' rows
 - [9503](9503-WA6-a-number-is-one-borrower.md) WA6: borrowers such as 3.10004109E8 matched nobody
 - [9513](9513-WA18-the-year-one.md) WA18: R's date 0001-01-01 was served as 2001-01-01
+- [9601](9601-HA13-a-zone-with-a-single-digit.md) HA13: A sound Parquet file with the zone GMT+8:00 was called damaged
+- [9603](9603-WA19-serial-dates-with-a-placeholder.md) WA19: One placeholder made serial dates numbers
 
 ## A site's store and its versions (`store`)
 
@@ -772,6 +789,7 @@
 - [9124](9124-RO4-a-view-answered-from-a-withdrawn-export.md) RO4: a view went on answering from a withdrawn export
 - [9125](9125-RO7-two-dates-were-later-than-their-rows.md) RO7: two kinds of date were later than their rows
 - [9127](9127-ST8-a-waiting-views-job-could-not-be-repeated.md) ST8: a job on a waiting view could not be repeated after one publication
+- [9136](9136-LK30-going-back-beyond-an-erasure.md) LK30: going back beyond an erasure can give the erased row
 - [9200](9200-a-site-says-that-it-has-newer-rows.md) A site says that it has newer rows
 - [9404](9404-RO10-old-disks-undo-a-fill.md) RO10: Old disks undid a published fill in silence
 - [9511](9511-ER9-two-datasets-of-a-book-share-a-column.md) ER9: a column that two datasets share blocked an erasure
@@ -893,8 +911,10 @@
 - [8951](8951-the-residuals-39-round-trips.md) The residual's 39 round trips
 - [9101](9101-one-check-of-what-an-answer-rests-on.md) One check of what an answer rests on
 - [9113](9113-ER1-a-job-completed-on-erased-rows.md) ER1: a job completed with erased rows
+- [9130](9130-HA23-a-long-wait-failed-as-the-partner-returned.md) HA23: a long wait failed as the partner returned
 - [9501](9501-WA13-a-shared-sum-is-never-reset.md) WA13: a failed merge emptied a sum that other jobs shared
 - [9517](9517-HA22-a-long-wait-and-the-wall-clock.md) HA22: a long wait did not end after the leader's clock was set back
+- [9600](9600-HA6-a-fault-ended-the-dispatchers-reviews.md) HA6: One fault ended the dispatcher's reviews for the term
 
 ## The ledger and its replicas (`ledger`)
 
@@ -999,6 +1019,7 @@
 - [6800](6800-a-forgotten-holder-outlasts-its-last-witness.md) A forgotten holder outlasts the one site that remembers it
 - [8502](8502-a-snapshot-with-memory.md) A leader that is put back with its memory
 - [9515](9515-HA20-a-tight-disk-sent-no-snapshot.md) HA20: with 200 MiB free, a restarted coordinator never caught up
+- [9602](9602-HA17-a-power-cut-in-a-change-of-id.md) HA17: A power cut in a change of the ledger's id left all three waiting
 
 ## Access, logs and operation (`operations`)
 
@@ -1139,3 +1160,4 @@
 - [8801](8801-the-quick-tests.md) The quick tests
 - [8960](8960-the-analysts-pages-shortened.md) 8960: The analyst's pages, shortened *(record)*
 - [8961](8961-a-second-cut-of-the-operators-pages.md) 8961: A second cut of the operators' pages *(record)*
+- [9605](9605-which-admitted-losses-have-a-fix-left.md) Which admitted losses and wrong answers have a fix left
