@@ -13,3 +13,5 @@ Component: ledger. Status: current.
 **Test.** `NewLedgerTest.aCoordinatorAnswersToANewIdOnlyOnceTheChangeOutlastsAPowerCut` reads the database without its write-ahead log. Its first form looked too late, after the periodic flush, and passed without the fix. It now looks as the first id is stored, and failed without it.
 
 **Cost.** One flush at each coordinator after a restore or an accepted loss.
+
+The case that showed it now passes, in one run in which one coordinator had the new id at the cut.

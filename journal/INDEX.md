@@ -1079,6 +1079,7 @@
 - [4254](4254-M24-doctor-passed-beside-a-refused-leader.md) M24: `doctor` passed at the followers of a leader that served nothing
 - [8802](8802-an-old-client-on-new-sites.md) The client and policy of 0.3.0, on a new cluster *(record)*
 - [9514](9514-LK13-a-sign-in-kept-a-name-of-the-token-file.md) LK13: a sign-in kept a name for which a token was issued later
+- [9604](9604-CO1-CO3-CO4-CO5-CO7-five-faults-of-the-console.md) CO1, CO3, CO4, CO5, CO7: Five faults of the console
 
 ## Tests and reviews (`testing`)
 
