@@ -9,6 +9,7 @@ Component: library. Status: current.
 **Cause.** `check` asked about each column alone.
 
 **Fix.** If all parts pass, it begins a default fit, of one step. A denial is then an obstacle. Copying the sites' rules for pairs and joins into the client would have made a second set to keep in step.
+A fit now leaves out one of two such amounts, so the check rightly passes those.
 A check without a label still asks only about the parts.
 
 **Test.** `test_check.py`.

@@ -1,4 +1,4 @@
-"""`check` objects to columns that pass one by one, and are denied together."""
+"""`check` agrees with the fit about columns that pass one by one."""
 
 import json
 
@@ -28,9 +28,15 @@ def client(tmp_path_factory):
         yield larkspur.connect(cluster.folder)
 
 
-@pytest.mark.parametrize("other", ["rebate", "bureau.score"], ids=["one loan has both", "no site has opted in"])
-def test_a_check_objects_to_a_fit_that_is_denied(client, other):
-    assert client.check("loans", "margin", ["arrears"])
-    with pytest.raises((errors.PolicyDenied, errors.CrossSiteRows)):
-        larkspur.Ridge(client=client).fit("loans", "margin", ["arrears", other])
-    assert [one.part for one in client.check("loans", "margin", ["arrears", other]).obstacles] == ["the columns together"]
+def test_a_check_objects_to_a_join_that_no_site_has_opted_in_to(client):
+    call = "loans", "margin", ["arrears", "bureau.score"]
+    with pytest.raises(errors.CrossSiteRows):
+        larkspur.Ridge(client=client).fit(*call)
+    assert [one.part for one in client.check(*call).obstacles] == ["the columns together"]
+
+
+def test_it_passes_two_amounts_that_share_one_loan_since_the_fit_leaves_one_out(client):
+    call = "loans", "margin", ["arrears", "rebate"]
+    with pytest.warns(UserWarning, match="'rebate': left out"):
+        larkspur.Ridge(client=client).fit(*call)
+    assert client.check(*call)
