@@ -127,7 +127,7 @@ def _coded(column: Column, cells: Any) -> Matrix:
 def _days_of(moments: Any) -> Matrix:
     """Parquet has an endless date as the largest whole number of its type: of 32 bits for days, and of 64 for a time."""
     ticks = moments.astype(np.int64)
-    is_endless = abs(ticks) >= (2**31 - 1 if moments.dtype == "datetime64[D]" else 2**63 - 1)
+    is_endless = (abs(ticks) == 2**63 - 1) | (abs(moments.astype("datetime64[D]").astype(np.int64)) >= 2**31 - 1)
     counted = (moments.astype("datetime64[us]") - np.datetime64("1970-01-01")) / np.timedelta64(1, "D")
     return np.where(is_endless, np.copysign(np.inf, ticks), counted)
 

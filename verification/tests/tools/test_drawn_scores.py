@@ -109,7 +109,7 @@ def test_a_cell_as_people_write_it_is_scored_alike_or_refused(cluster, model, tm
 def test_parquets_endless_dates_are_endless(model):
     rest = {"rate": [0.5] * 3, "paid": [True] * 3, "purpose": ["car"] * 3}
     scores = model.predict(rest | {"due": ["infinity", "-infinity", None]})
-    for unit, most in ("D", 2**31 - 1), ("us", 2**63 - 1):
+    for unit, most in ("D", 2**31 - 1), ("s", (2**31 - 1) * 86_400), ("us", 2**63 - 1):
         assert_array_equal(model.predict(rest | {"due": np.array([most, -most, "NaT"], f"datetime64[{unit}]")}), scores)
 
 
