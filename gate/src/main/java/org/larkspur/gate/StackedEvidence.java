@@ -48,7 +48,7 @@ public final class StackedEvidence {
 
     /**
      * @param expectedRows a guess at the cohort's size, on which only the tightness of the bounds depends
-     * @param compensated whether the rows will be added so that nothing is lost to rounding
+     * @param compensated whether all the rows will be added so that nothing is lost to rounding
      */
     public StackedEvidence(Rules rules, PanelColumns columns, long expectedRows, boolean compensated) {
         this.compensated = compensated;
@@ -79,8 +79,8 @@ public final class StackedEvidence {
         private final CellEvidence ownWeights = new CellEvidence(rules.threshold());
         private final long length = batchLength;
 
-        /** Null unless the rows are added with compensation. */
-        private final CompensatedColumnSums careful = compensated ? new CompensatedColumnSums(batch) : null;
+        /** Null until a tile is added with compensation. */
+        private CompensatedColumnSums careful;
 
         private boolean seeking = true;
         private long ownRows;
@@ -110,18 +110,19 @@ public final class StackedEvidence {
 
         /** The {@link #batch} of a compensated sum. */
         public CompensatedColumnSums compensated() {
+            careful = careful == null ? new CompensatedColumnSums(batch) : careful;
             return careful;
         }
 
         /** Adds a tile to the {@link #batch} of a compensated sum. */
         public void addCompensated(RowPanel panel, PanelRows tileRows, double[] tileWeights, int firstCol, int endCol) {
-            careful.add(panel, tileRows, columns.split().coarse(), tileWeights, firstCol, endCol);
+            compensated().add(panel, tileRows, columns.split().coarse(), tileWeights, firstCol, endCol);
         }
 
         /** Call it once, after the last tile. Partial sums finish one after another. */
         public void finish() {
             closeBatch();
-            if (compensated) {
+            if (careful != null) {
                 synchronized (StackedEvidence.this) {
                     sums.restore(careful.lost());
                     Arrays.setAll(masses, col -> masses[col] + careful.masses()[col]);
@@ -132,7 +133,7 @@ public final class StackedEvidence {
         }
 
         private void closeBatch() {
-            if (compensated) {
+            if (careful != null) {
                 columns.split().takeRestsOff(careful, batchWeight);
             } else {
                 columns.split().takeRestsOff(batch, batchWeight);

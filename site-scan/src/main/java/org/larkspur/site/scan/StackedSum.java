@@ -17,6 +17,7 @@ import org.larkspur.gate.view.ColumnView;
 import org.larkspur.kernels.scan.ColumnProducts;
 import org.larkspur.kernels.scan.ColumnRanges;
 import org.larkspur.kernels.scan.ColumnTotals;
+import org.larkspur.kernels.scan.FewValues;
 import org.larkspur.kernels.scan.PanelRows;
 import org.larkspur.kernels.scan.RowPanel;
 import org.larkspur.kernels.scan.VectorStack;
@@ -53,6 +54,9 @@ final class StackedSum implements Summation {
     /** Sums keep their digits, but for the largest and a wide gradient, which a fit asks for in each iteration. Those state their loss. */
     private final boolean compensated;
 
+    /** Then even a wide gradient keeps the digits of each tile whose weights repeat. */
+    private final boolean hasRoomToCompensate;
+
     private StackedEvidence[] totals;
 
     private record Found(Optional<SideEvidence> side, StackedEvidence[] stacks) implements Findings {}
@@ -76,8 +80,8 @@ final class StackedSum implements Summation {
         this.survey = survey;
         boolean restsOnAScore = !RowExpr.inputsFirst(narrow.roots()).stream().allMatch(RowExpr::isRepeatable);
         needsNoPanel = narrow.cols() == 1 && !narrow.isOne() && !restsOnAScore;
-        compensated = (!restsOnAScore || wideCols() <= FEW_COLUMNS)
-                && (long) wide.panelCols() * narrow.cols() <= MOST_COMPENSATED_CELLS;
+        hasRoomToCompensate = (long) wide.panelCols() * narrow.cols() <= MOST_COMPENSATED_CELLS;
+        compensated = hasRoomToCompensate && (!restsOnAScore || wideCols() <= FEW_COLUMNS);
         gathersSide = survey.claim();
         expectedRows = survey.knownRows().orElse(cohort.rows() / SMALL_COHORT);
     }
@@ -127,7 +131,8 @@ final class StackedSum implements Summation {
         long ranges = gathersSide || needsNoPanel ? (SideEvidence.BYTES_OF_A_RANGE + 3 * Double.BYTES) * stride : 0;
         long vectors = narrow instanceof Operand.Computed ? Tile.ROWS : 2L * Tile.ROWS;
         return ranges
-                + (copied + ((compensated ? 3 : 1) * stride + vectors) * narrow.cols()) * Double.BYTES
+                + (copied + ((hasRoomToCompensate ? 3 * stride + Tile.ROWS : stride) + vectors) * narrow.cols())
+                        * Double.BYTES
                 + CellEvidence.mostBytes(rules) * narrow.cols();
     }
 
@@ -217,6 +222,9 @@ final class StackedSum implements Summation {
         private final SideEvidence seen = gathersSide ? survey.gathered() : null;
         private final StackedEvidence.PartialSum[] partials = new StackedEvidence.PartialSum[narrow.cols()];
         private final double[][] weights = new double[narrow.cols()][];
+        /** What is left of the weights for the plain kernels. */
+        private final double[][] plainWeights = new double[narrow.cols()][];
+
         private final double[][] batches = new double[narrow.cols()][];
 
         /** Whether the weights are a register of the frame, as those of a gradient are. */
@@ -230,6 +238,7 @@ final class StackedSum implements Summation {
             Arrays.setAll(partials, k -> totals[k].new PartialSum());
             Arrays.setAll(batches, k -> partials[k].batch());
             Arrays.setAll(weights, _ -> inPlace ? frame.values(narrow.roots().getFirst()) : new double[Tile.ROWS]);
+            Arrays.setAll(plainWeights, k -> hasRoomToCompensate && !compensated ? new double[Tile.ROWS] : weights[k]);
         }
 
         @Override
@@ -272,13 +281,28 @@ final class StackedSum implements Summation {
                     }
                     partial.expect(own, tile.count());
                 });
-                if (compensated) {
-                    schedule.add(tile -> partial.addCompensated(
-                            tile.panel(view), tile.panelRows(), own, view.firstCol(), view.endCol()));
-                } else {
-                    schedule.accumulate(view, own, batches[k]);
+                int vector = k;
+                schedule.add(tile -> {
+                    if (claimsForCompensation(vector, tile.count())) {
+                        partial.addCompensated(tile.panel(view), tile.panelRows(), own, view.firstCol(), view.endCol());
+                    }
+                });
+                if (!compensated) {
+                    schedule.accumulate(view, plainWeights[k], batches[k]);
                 }
             }
+        }
+
+        /** Whether a vector's tile is to be added with compensation. If so, the plain kernels get zeros for it. */
+        private boolean claimsForCompensation(int k, int count) {
+            if (compensated || !hasRoomToCompensate) {
+                return compensated;
+            } else if (FewValues.areIn(weights[k], count)) {
+                Arrays.fill(plainWeights[k], 0, count, 0);
+                return true;
+            }
+            System.arraycopy(weights[k], 0, plainWeights[k], 0, count);
+            return false;
         }
 
         /** Only the first tiles are written to a panel. */
@@ -303,12 +327,12 @@ final class StackedSum implements Summation {
                     totals[k].pair(panel, rows, weights[k]);
                 }
                 partials[k].expect(weights[k], rows.count());
-                if (compensated) {
+                if (claimsForCompensation(k, rows.count())) {
                     partials[k].addCompensated(panel, rows, weights[k], 0, panel.cols());
                 }
             }
             if (!compensated) {
-                ColumnProducts.accumulate(panel, VectorStack.of(rows, weights, batches, panel.cols()));
+                ColumnProducts.accumulate(panel, VectorStack.of(rows, plainWeights, batches, panel.cols()));
             }
         }
 

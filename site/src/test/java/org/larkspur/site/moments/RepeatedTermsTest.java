@@ -96,6 +96,28 @@ class RepeatedTermsTest {
         }
     }
 
+    /** The postings balance within each few rows, so no batch's sum shows the size of its terms. */
+    @ParameterizedTest
+    @ValueSource(strings = {"stored", "prepared", "computed"})
+    void aWideProductWithAScoreOfFewValuesKeepsItsDigits(String kind) {
+        Matrix sorted = postings();
+        Matrix journals = Cellwise.tabulate(
+                ROWS, COLS, (row, col) -> sorted.get(row / 64 * 32 + row % 32 + (row % 64 < 32 ? 0 : ROWS / 2), col));
+        try (MomentSite site = new MomentSite(folder, journals)) {
+            RowExpr score = site.x().times(Cellwise.tabulate(COLS, 1, (row, _) -> row == 0 ? 1 : 0));
+            RowExpr wide = switch (kind) {
+                case "prepared" -> filled(site.x(), site.x(), RowExpr.constant(0));
+                case "computed" -> site.x().zip(BinaryOp.MULTIPLY, score.map(UnaryOp.ABS));
+                default -> site.x();
+            };
+
+            Cells net = (Cells) site.answer(new Fragment.Cross(ALL, wide, score));
+
+            double exact = exactProduct(journals, 1, 0, journals, 0, 0);
+            assertThat(net.values().get(1, 0)).isCloseTo(exact, within(2 * Math.ulp(exact)));
+        }
+    }
+
     @Test
     void aKeptProductTellsOfItsTablesTerms() {
         try (MomentSite site = new MomentSite(folder, postings())) {
