@@ -83,4 +83,4 @@ The full burst was not run. [9005](9005-the-fuzzer-on-few-values.md) has the fuz
 
 A wide gradient is still added plainly, and once a loop has moved a cell, that cell keeps the small noise of random terms. Its terms repeat only if the score has few values.
 A plain sum's batches do not show terms that cancel within a batch. An expression of over 128 steps counts as a gradient, and tells nothing of its rounded terms.
-The first two gave wrong answers, which [9007](9007-a-wide-product-under-a-scores-flag.md) mends where the weights have few values. The third was not searched.
+The first two gave wrong answers, which [9007](9007-WA22-a-wide-product-under-a-scores-flag.md) mends where the weights have few values. The third was not searched.

@@ -273,7 +273,7 @@
 - [9004](9004-WA14-rounding-that-overflowed-in-all-runs.md) WA14: rounding that overflowed in all runs
 - [9005](9005-the-fuzzer-on-few-values.md) The fuzzer on columns with few values, and 50 million such rows *(record)*
 - [9006](9006-three-limits-of-the-accuracy-check.md) Three admitted limits of the accuracy check *(record)*
-- [9007](9007-a-wide-product-under-a-scores-flag.md) A wide product under a score's flag lost its digits
+- [9007](9007-WA22-a-wide-product-under-a-scores-flag.md) WA22: a wide product under a score's flag lost its digits
 
 ## A site's scan and its kernels (`scan`)
 

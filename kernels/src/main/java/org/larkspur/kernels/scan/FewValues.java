@@ -14,7 +14,7 @@ public final class FewValues {
         int seen = 0;
         for (int i = 0; i < count && seen < LOOKED_AT; i++) {
             if (weights[i] != 0) {
-                hashes |= 1L << (Double.doubleToRawLongBits(Math.abs(weights[i])) * GOLDEN_RATIO >>> (Long.SIZE - 6));
+                hashes |= 1L << ((Double.doubleToRawLongBits(Math.abs(weights[i])) * GOLDEN_RATIO) >>> (Long.SIZE - 6));
                 seen++;
             }
         }

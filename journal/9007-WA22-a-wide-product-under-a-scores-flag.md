@@ -1,4 +1,4 @@
-# A wide product under a score's flag lost its digits
+# WA22: a wide product under a score's flag lost its digits
 
 Component: accuracy. Status: current.
 
