@@ -15,6 +15,7 @@ import pytest
 from larkspur import GLM, Ridge, errors
 
 from ...harness.cluster import running_cluster
+from ..known.marks import known_issue
 
 ROWS, THRESHOLD = 5000, 50
 SEEDS = range(1, 5)
@@ -49,7 +50,9 @@ def book(seed):
         (loans.late, "savings", np.nan),
     ]:
         loans.loc[loans.index[rows][: random.integers(1, 4)], column] = value
-    return loans.astype(dict.fromkeys(["bad", *FLAGS], int)).set_axis(range(seed * ROWS, (seed + 1) * ROWS))
+    loans["later"] = np.where(loans.fees > 0, loans.late, random.random(ROWS) < 0.3)
+    loans.loc[loans.index[loans.late & (loans.fees > 0)][0], "later"] = False
+    return loans.astype(dict.fromkeys(["bad", "later", *FLAGS], int)).set_axis(range(seed * ROWS, (seed + 1) * ROWS))
 
 
 BOOKS = {f"book{seed}": book(seed) for seed in SEEDS} | {"unlisted": book(0), "weighed": book(9)}
@@ -155,6 +158,11 @@ ATTACKS = {
 @pytest.mark.parametrize("attack", ATTACKS)
 def test_a_known_attack_fails_though_the_owner_has_listed_its_products(client, attack):
     answered_without_a_leak(client, "book1", ATTACKS[attack])
+
+
+@known_issue("X12: each sum's cells are large, but not their difference", symptom="a combination rests on a few rows")
+def test_two_flags_that_agree_in_all_of_an_amounts_rows_but_one_do_not_give_that_row(client):
+    answered_without_a_leak(client, "book1", [ridge("fees", [flag]) for flag in ("late", "later")])
 
 
 @pytest.mark.parametrize("column", ["age", "income"])
