@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.larkspur.testing.KnownIssue;
 
 class PossibleDatesTest {
     @TempDir
@@ -44,6 +45,8 @@ class PossibleDatesTest {
                 "45292.25::DOUBLE + range",
                 "20240101 + range % 28",
                 "[45292, 0, 2958465, NULL][range % 4 + 1]",
+                "CASE WHEN range = 5 THEN -1 ELSE 45292 + range END",
+                "[20240131, 0, 9999][range % 3 + 1]",
                 "CASE WHEN range > 900 THEN 45292 END"
             })
     void withoutASchemaItsKindIsAskedForOnce(String cells) throws Exception {
@@ -58,7 +61,7 @@ class PossibleDatesTest {
     @ValueSource(
             strings = {
                 "30000 + 50 * range",
-                "CASE WHEN range < 999 THEN 45292 ELSE 950 END",
+                "CASE WHEN range < 998 THEN 45292 ELSE range END",
                 "20240101 + range",
                 "0",
                 "NULL::DOUBLE"
@@ -70,6 +73,17 @@ class PossibleDatesTest {
                 .isEmpty();
         assertThatCode(() -> SourceFiles.open(file, SchemaFile.NONE).requireKinds(Set.of()))
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownIssue(
+            value = "AD11: serial dates with two placeholders are taken for numbers",
+            symptom = "to raise a throwable")
+    void twoPlaceholdersDoNotMakeDatesNumbers() throws Exception {
+        Path file = book("CASE WHEN range < 2 THEN -1 - range ELSE 45292 + range END");
+
+        assertThatThrownBy(() -> SourceFiles.open(file, SchemaFile.NONE).requireKinds(Set.of()))
+                .hasMessageContaining("column 'x' needs a stated kind");
     }
 
     private Path book(String cells) throws Exception {

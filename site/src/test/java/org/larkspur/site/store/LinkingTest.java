@@ -1,6 +1,7 @@
 package org.larkspur.site.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.larkspur.site.store.Borrowers.BUREAU;
 import static org.larkspur.site.store.Borrowers.link;
@@ -40,6 +41,7 @@ import org.larkspur.algebra.id.SiteId;
 import org.larkspur.ingest.BorrowerColumns;
 import org.larkspur.ingest.RowSource;
 import org.larkspur.protocol.LinkWire;
+import org.larkspur.testing.KnownIssue;
 
 class LinkingTest {
     private static final int[] NORTH = new Random(1).ints(2500, 0, 6000).toArray();
@@ -94,6 +96,31 @@ class LinkingTest {
         try (SiteStore store = open()) {
             assertThat(store.current().version()).isEqualTo(version);
             assertThat(cellsOf(store.current())).containsExactly(leftJoin(KNOWN, NORTH, SOUTH, WEST));
+        }
+    }
+
+    @Test
+    @KnownIssue(value = "HA19: a partner that has lost one lender's range does not start", symptom = "without south")
+    void aRangeThatBothDisksHaveLostIsLinkedAgain() throws IOException {
+        Disks disks = new Disks(root);
+        List<Path> before;
+        try (SiteStore store = open()) {
+            link(store, "north", IntStream.of(NORTH));
+            before = disks.files(root);
+            link(store, "south", IntStream.of(SOUTH));
+        }
+        List<Path> ofSouth = disks.files(root).stream()
+                .filter(file -> !before.contains(file) && file.toString().endsWith(".table"))
+                .toList();
+        assertThat(ofSouth).isNotEmpty();
+        for (Path file : ofSouth) {
+            Files.delete(file);
+        }
+
+        assertThatCode(() -> open().close()).as("a start without south").doesNotThrowAnyException();
+        try (SiteStore store = open()) {
+            link(store, "south", IntStream.of(SOUTH));
+            assertThat(cellsOf(store.current())).containsExactly(leftJoin(KNOWN, NORTH, SOUTH));
         }
     }
 
@@ -341,6 +368,66 @@ class LinkingTest {
             store.erase(fewer);
             assertThat(Traces.in(both, traces, _ -> true)).isEmpty();
         }
+    }
+
+    @Test
+    void afterAWithdrawalOnlyTheSameRangeIsServedAtOnce() throws IOException {
+        needsApprovals = true;
+        SiteId north = new SiteId("north");
+        try (SiteStore store = SiteStore.open(settings(), Map.of(BUREAU, withFlag(3000, 0)))) {
+            link(store, "north", IntStream.range(0, 1000));
+            link(store, "north", IntStream.range(0, 1200));
+            store.linking().deleteRangesOf(north);
+            link(store, "north", IntStream.range(0, 1200));
+            assertThat(isServedIn(store)).isTrue();
+            assertThat(historyIn(store).batches()).containsExactly(0L, 1000L);
+
+            for (int times = 0; times < 2; times++) {
+                store.linking().deleteRangesOf(north);
+                link(store, "north", IntStream.range(1, 1200));
+                assertThat(isServedIn(store)).isFalse();
+            }
+            link(store, "north", IntStream.range(1, 1400));
+            assertThat(isServedIn(store)).isTrue();
+        }
+    }
+
+    @Test
+    void goingBackToARangeThatAnErasureClosedLeavesItClosed() throws IOException {
+        needsApprovals = true;
+        try (SiteStore store = SiteStore.open(
+                settings(), Map.of(BUREAU, Borrowers.rows(IntStream.range(0, 3000), person -> person)))) {
+            link(store, "north", IntStream.range(0, 1000));
+            store.erase(Map.of(BUREAU, Borrowers.rows(IntStream.range(1, 3000), person -> person)));
+            link(store, "north", IntStream.range(200, 1300));
+            assertThat(isServedIn(store)).isTrue();
+
+            link(store, "north", IntStream.range(0, 1000));
+            assertThat(isServedIn(store)).isFalse();
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            value = "LK30: an erasure forgets the earlier versions of its own dataset and ranges",
+            symptom = "the first range less one person is served")
+    void goingBackBeyondAnErasureDoesNotGiveTheErasedRow() throws IOException {
+        needsApprovals = true;
+        try (SiteStore store = SiteStore.open(
+                settings(), Map.of(BUREAU, Borrowers.rows(IntStream.range(0, 3000), person -> person)))) {
+            link(store, "north", IntStream.range(0, 1000));
+            link(store, "north", IntStream.range(200, 1300));
+            store.erase(Map.of(BUREAU, Borrowers.rows(IntStream.range(1, 3000), person -> person)));
+
+            link(store, "north", IntStream.range(0, 1000));
+            assertThat(isServedIn(store))
+                    .as("the first range less one person is served")
+                    .isFalse();
+        }
+    }
+
+    private static boolean isServedIn(SiteStore store) {
+        return store.current().tables().get(BUREAU).changes(Changes.WHOLE).isServed();
     }
 
     @Test
