@@ -42,7 +42,7 @@ The columns that the burst's 200 jobs keep, on the tape of 2.1 million rows with
 
 Only the small burst of `test_tape_burst.py` was run against sites. The whole burst was neither run nor timed, so the cost of the extra pass for each cohort is not known.
 
-[`test_cells.py`](../verification/tests/privacy/test_cells.py) writes each call's sums as vectors over the rows, and looks for a combination that is zero outside 49 of them. On `54989138` its first version found one for nine of ten known attacks, and in three of four drawn books. The fourth stopped at a mistake of the test's.
+[`test_cells.py`](../verification/tests/privacy/test_cells.py) writes each call's sums as vectors over the rows, and looks for a combination that is zero outside 49 of them. On `54989138` its first version found one for nine of ten known attacks, and in two of four drawn books. The other two failed otherwise, one at a mistake of the test's.
 
 ## What it does not do
 
