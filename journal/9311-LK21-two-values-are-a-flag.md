@@ -12,4 +12,4 @@ Component: disclosure. Status: current.
 
 **Test.** "a column of three values, and its square" and `income * people` in [`test_cells.py`](../verification/tests/privacy/test_cells.py). The first case passes.
 
-**Cost.** The site reads such a column once for a version, on one thread. A count with five or more values is still open to a mix of its curves and bins (K33).
+**Cost.** The site reads such a column once for a version, on one thread. A number with five or more values is still open to a mix of its curves and bins (LK24), and has a marked test.

@@ -52,6 +52,7 @@ def book(seed):
         loans.loc[loans.index[rows][: random.integers(1, 4)], column] = value
     loans["later"] = np.where(loans.fees > 0, loans.late, random.random(ROWS) < 0.3)
     loans.loc[loans.index[loans.late & (loans.fees > 0)][0], "later"] = False
+    loans["term"] = np.where(loans.months == 12, 12, random.choice([24, 36, 48, 60], ROWS))
     return loans.astype(dict.fromkeys(["bad", "later", *FLAGS], int)).set_axis(range(seed * ROWS, (seed + 1) * ROWS))
 
 
@@ -163,6 +164,15 @@ def test_a_known_attack_fails_though_the_owner_has_listed_its_products(client, a
 @known_issue("X12: each sum's cells are large, but not their difference", symptom="a combination rests on a few rows")
 def test_two_flags_that_agree_in_all_of_an_amounts_rows_but_one_do_not_give_that_row(client):
     answered_without_a_leak(client, "book1", [ridge("fees", [flag]) for flag in ("late", "later")])
+
+
+@known_issue("LK24: the values of a number that has five or more are no classes", symptom="a combination rests on a few rows")
+def test_a_fit_and_the_means_by_a_term_of_five_values_do_not_give_the_few_fees_of_one(client):
+    def means_by_term(client, name):
+        loans, edges = BOOKS[name], client.means(name, "fees", by="term").dropna(subset="fees")["upper"]
+        return [(loans.fees * (loans.term <= edge)).to_numpy() for edge in edges], []
+
+    answered_without_a_leak(client, "book1", [ridge("fees", ["term"]), means_by_term])
 
 
 @pytest.mark.parametrize("column", ["age", "income"])

@@ -185,8 +185,12 @@ def test_a_site_denies_columns_that_single_out_one_of_its_rows(cluster, procedur
 
 
 def test_a_descent_is_refused_a_label_that_shares_one_row_with_an_amount(cluster):
-    refusal = call(cluster, "logistic_descent", columns="arrears", label='home != "boat"', step=1e-6).error["refusal"]
-    assert (refusal["rule"], refusal["site"]) == ("FEW_ROWS_IN_PAIR", "north")
+    outcome = call(cluster, "logistic_descent", columns="arrears", label='home != "boat"', step=1e-6)
+    assert (outcome.error["refusal"]["rule"], outcome.error["refusal"]["site"]) == ("FEW_ROWS_IN_PAIR", "north")
+    # The sums of each column alone leave first. The log has only their hashes and their fewest rows.
+    lines = [line for line in cluster.boundary_log("north") if line["job"] == outcome.job["id"]]
+    assert "FEW_ROWS_IN_PAIR" in {line["what"] for line in lines}
+    assert min(line["min_rows"] or 50 for line in lines if line["kind"] == "aggregate") >= 50
 
 
 def test_a_correlation_leaves_out_only_the_rare_pair(client):
