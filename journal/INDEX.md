@@ -439,6 +439,19 @@
 - [8002](8002-K73-J9-changed-defaults-and-a-partner.md) The secret count knows a version's new loans, but not its other changes *(record)*
 - [8804](8804-rare-levels-keep-their-host.md) Rare levels keep their host
 - [8900](8900-a-check-of-segments-and-bands.md) A check of the rules for segments and for a score's bands *(record)*
+- [9300](9300-one-rule-for-cells.md) One rule for the cells of a sum
+- [9301](9301-a-product-with-a-flag-must-be-listed.md) A product or ratio with a flag must be listed
+- [9302](9302-LK1-ridges-list-the-defaulters.md) LK1: Two ridges listed defaulters' incomes
+- [9303](9303-LK2-three-flags-give-one-row.md) LK2: Products gave the row of the one borrower with three flags
+- [9304](9304-LK3-a-product-leaves-one-row-out.md) LK3: One call of `means` gave one loan's fee
+- [9305](9305-LK6-a-ridge-sums-three-rows.md) LK6: A ridge gave a sum over three rows
+- [9306](9306-LK7-a-spline-gives-one-default.md) LK7: A spline gave the one default beyond a knot
+- [9307](9307-X17-a-clip-gives-its-few-events.md) X17: A ridge with and without a clip gave the few events beyond it
+- [9308](9308-K82-products-give-withheld-cells.md) K82: A solver's products gave the withheld cells of X'X
+- [9310](9310-LK20-a-validation-sums-a-thin-cell.md) LK20: A validation summed a cell that every fit is refused
+- [9311](9311-LK21-two-values-are-a-flag.md) LK21: A number with two or three values made no classes
+- [9312](9312-LK22-a-product-lacks-the-gaps.md) LK22: A product left out the gaps that a fit fills
+- [9313](9313-LK23-a-level-is-pooled-in-two-ways.md) LK23: A fit and a table pooled a thin level differently
 - [9402](9402-LK4-two-fills-give-the-one-gap.md) LK4: Two fills gave the only borrower with a gap
 - [9403](9403-LK5-a-clip-and-bins-give-the-one-gap.md) LK5: Means by bins, less a clipped fit, gave the only borrower with a gap
 
