@@ -25,7 +25,7 @@ It would have refused such a model's exact measures, and where a cohort left a b
 
 **Cost.** A model with a mean for its fill has only its blurred measures on a cohort in which some part has 1 to 49 gaps, such as one month. A warning says so. Lenders whose fills differ can agree on one only with their next rows, and a partner only when every linked range changes.
 
-**Still open.** A fill that no schema names follows the first batch, so a rewrite can move it, also for a segment that the rewrite does not touch. An old model's bins of a ratio are not compared with the top bin. Neither was tried.
+**Still open.** A fill that no schema names follows the first batch, so a rewrite can move it, also for a segment that the rewrite does not touch. An old model's bins of a ratio are not compared with the top bin. One try of the first, on a site in memory, was refused for the segment's few changes. Neither was tried on a cluster.
 
 **Tests.** `LibraryBinsTest`: `theSiteItselfTakesNoOtherFillOfAFewGaps`, `norAModelsBinsThatLeaveThemOutOfTheTopOne`, `anotherFillIsNotServedOnTheSameRows` and `norInASegmentThatHasNoNewRows`. `test_gaps.py` has the warning.
 `theSchemaGivesThemOne` now publishes its fill with new rows. The cases `old_model_fills_a_new_gap_otherwise` and `first_agreed_fill_gives_the_one_gap` pass.
