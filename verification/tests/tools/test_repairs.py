@@ -97,9 +97,10 @@ def test_a_thin_tail_is_neither_clipped_nor_a_bin(client):
 
 
 def test_the_edges_of_a_weighted_fit_move_too(client):
-    model = Ridge(encoding="onehot", bins=3, client=client)
+    model = Ridge(encoding="onehot", bins=[29], client=client)
     with pytest.warns(UserWarning, match="'age': edges moved"):
-        assert len(model.fit("loans", "bad", ["age"], sample_weight="weight").coef_) == 1
+        model.fit("loans", "bad", ["age"], sample_weight="weight")
+    assert model.repairs_ == {"age": ["edges moved"]} and list(model.feature_names_) == ["age=(30, inf)"]
 
 
 @pytest.mark.parametrize("columns", [["card", "fee"], ["fee", "card"]])
