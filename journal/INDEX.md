@@ -585,6 +585,9 @@
 - [9400](9400-WA16-the-rarer-value-as-the-default-fill.md) WA16: The default fill was a column's rarer value
 - [9401](9401-WA8-gaps-joined-the-best-band.md) WA8: Borrowers whom the bureau lacks shared a bin with its best scores
 - [9410](9410-repairs-for-thin-cells.md) A fit repairs its encoding before the sites would refuse it
+- [9411](9411-what-the-repairs-cost.md) What the rule on thin cells costs a modeller, with its repairs *(record)*
+- [9412](9412-WA20-moved-knots-were-not-reported.md) WA20: A repair moved knots and edges in silence
+- [9413](9413-HA30-a-repair-spins-the-coordinator.md) HA30: A repair spun a coordinator's core
 
 ## Partners' columns (`joins`)
 
