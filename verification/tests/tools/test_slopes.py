@@ -34,7 +34,7 @@ def _loans() -> pd.DataFrame:
     return loans.assign(
         **{f"off{digits}": gross + y / 10**digits for digits in OFFSETS},
         term=random.choice(["long", "short"], ROWS),
-        **{f"some_{name}": loans[name].mask(row % 5 == 0) for name in ("gross", "net", "interest")},
+        **{f"some_{name}": loans[name].mask(row // 8 % 2 == 0) for name in ("gross", "net", "interest")},
         **{f"part_{name}": loans[name].mask(y * (row % 2) == 1) for name in ("net", "interest")},
         part_sum=(net + interest) / np.where(y * (row % 2) == 1, np.nan, 1),
         nudged=np.where(y == 1, np.nextafter(gross, np.inf), gross),
