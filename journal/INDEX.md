@@ -588,6 +588,7 @@
 - [9411](9411-what-the-repairs-cost.md) What the rule on thin cells costs a modeller, with its repairs *(record)*
 - [9412](9412-WA20-moved-knots-were-not-reported.md) WA20: A repair moved knots and edges in silence
 - [9413](9413-HA30-a-repair-spins-the-coordinator.md) HA30: A repair spun a coordinator's core
+- [9518](9518-WA23-the-last-date-of-pandas.md) WA23: `predict` took the last date of pandas for infinity
 
 ## Partners' columns (`joins`)
 

@@ -125,9 +125,10 @@ def _coded(column: Column, cells: Any) -> Matrix:
 
 
 def _days_of(moments: Any) -> Matrix:
-    """Parquet has an endless date as the largest whole number of its type: of 32 bits for days, and of 64 for a time."""
+    """Parquet has an endless date as the largest whole number of its type. In nanoseconds that is only the year 2262, and so a date."""
     ticks = moments.astype(np.int64)
-    is_endless = (abs(ticks) == 2**63 - 1) | (abs(moments.astype("datetime64[D]").astype(np.int64)) >= 2**31 - 1)
+    is_endless = abs(moments.astype("datetime64[D]").astype(np.int64)) >= 2**31 - 1
+    is_endless |= (abs(ticks) == 2**63 - 1) & (moments.dtype != "datetime64[ns]")
     counted = (moments.astype("datetime64[us]") - np.datetime64("1970-01-01")) / np.timedelta64(1, "D")
     return np.where(is_endless, np.copysign(np.inf, ticks), counted)
 

@@ -9,6 +9,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from larkspur import Ridge
+from larkspur._coding import _days_of
 from numpy.testing import assert_allclose, assert_array_equal
 
 from ...harness.command import larkspur as command
@@ -127,3 +128,7 @@ def test_whole_numbers_that_numpy_cannot_take_are_read_one_by_one(model):
 
     rest = {"due": ["2023-01-05"] * 3, "paid": [True] * 3, "purpose": ["car"] * 3}
     assert_array_equal(model.predict(rest | {"rate": Int128Series()}), model.predict(rest | {"rate": [1.0, np.nan, 2.0**100]}))
+
+
+def test_the_last_date_of_pandas_is_a_date():
+    assert_allclose(_days_of(pd.Series([pd.Timestamp.max]).to_numpy()), [106_752], atol=0.01)
