@@ -117,7 +117,13 @@ class ResumptionTest {
             Federation resumed = world.finish(world.begin(
                     () -> world.hub(Simulation.SECOND).resume(Questions.attempt(job), Questions.SUBMISSION, later)));
             assertThat(resumed.versions()).isEqualTo(later.versions());
-            assertThat(resumed.catalog().map(LOANS)).isEqualTo(last.catalog().map(LOANS));
+            assertThat(resumed.catalog().map(LOANS))
+                    .usingRecursiveComparison()
+                    .ignoringFields("holdings.freshness.superseded")
+                    .isEqualTo(last.catalog().map(LOANS));
+            assertThat(resumed.catalog().map(LOANS).holdings())
+                    .extracting(holding -> holding.freshness().superseded())
+                    .containsExactly(true, false);
         }
         assertThat(world.ask(resume(), scoreOf(LOANS))).containsExactly(SUM, SUM);
 

@@ -213,6 +213,11 @@ class RowBasisTest {
             Future<Federation> next = world.opening(Simulation.FIRST, "job" + jobs++, BUREAU);
             world.advance(random.nextInt(3));
             link(lender);
+            // The job asks again on the clock, and the sites answer on threads of their own.
+            while (!next.isDone()) {
+                Thread.sleep(250);
+                world.advance(1);
+            }
             running.add(world.finish(next));
             assertThat(rangesOf(running.getLast()))
                     .containsEntry(lender.id, lender.store.current().version());
