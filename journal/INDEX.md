@@ -1182,3 +1182,4 @@
 - [8961](8961-a-second-cut-of-the-operators-pages.md) 8961: A second cut of the operators' pages *(record)*
 - [9104](9104-drawn-histories-of-two-lenders-and-a-partner.md) Drawn histories of two lenders and a partner
 - [9605](9605-which-admitted-losses-have-a-fix-left.md) Which admitted losses and wrong answers have a fix left
+- [9606](9606-a-job-accepted-as-its-leader-dies.md) A job that is accepted as its leader dies fails five seconds later
