@@ -10,5 +10,7 @@ Component: testing. Status: current.
 The scenario's second kill comes after the deadline while jobs keep arriving, so some runs have a job in that gap.
 
 **What changed: the check asks less.** A job that is accepted after the deadline, and within a second of a coordinator's fault, has 15 s. The limit of 130 s for every other job stands.
+A second, model-run reader objected that 138 + 15 s lies beyond the outage's end, so that nothing would be checked. The outage now lasts 160 s, not 150.
+The manual said that jobs fail as soon as the next leader leads, and that this had taken until 132 s. It now states the 5 s. With an election of 5 s, a leader lost at 126 s would make it about 136 s.
 
 **Not done.** A leader that has heard other sites for 5 s could skip its patience. But a site that has just come back may have reached the old leader only, and its jobs would then fail though it is up.
