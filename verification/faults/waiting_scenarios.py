@@ -1,14 +1,13 @@
 """Outages that jobs outlast, by waiting or by being resumed."""
 
 from ..harness.cluster import eventually
-from .moves import hold, sleep_until
+from .moves import OUTAGE_SECONDS, hold, sleep_until
 from .record import Order
 from .stage import ITERATIONS, Inconclusive, Stage
 from .work import Carrier, Model
 
 BURST_ITERATION = 240
 LATE_ITERATION = 258
-OUTAGE_SECONDS = 160  # Past the deadline of a job that is accepted as the second leader dies.
 LONG_OUTAGE_SECONDS = 600
 WAIT_SECONDS = 3600
 
@@ -17,7 +16,7 @@ LEADERS_DIE_AT_SECONDS = (30, 138)
 
 
 def waits(stage: Stage) -> None:
-    """A lender is dead for 160 s from iteration 258 of 300. Meanwhile another publishes, and two leaders die. Jobs wait, or are resumed."""
+    """A lender is dead for 150 s from iteration 258 of 300. Meanwhile another publishes, and two leaders die. Jobs wait, or are resumed."""
     _outlast(stage, OUTAGE_SECONDS)
 
 

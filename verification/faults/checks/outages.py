@@ -9,7 +9,6 @@ from .findings import Findings
 
 DEADLINE_SECONDS = 120
 GRACE_SECONDS = 10
-NEW_LEADERS_PATIENCE_SECONDS = 5
 ENOUGH_JOBS = 20
 
 
@@ -28,7 +27,7 @@ def check(record: Record, findings: Findings) -> None:
             ended = [order for order in record.orders if order.ending]
             needing = [order for order in ended if _may_need(record, order, fault)]
             usual = [order for order in needing if not order.wait_for_sites]
-            _check_those_in_need(record, fault, _without_built_products(fault, usual), findings)
+            _check_those_in_need(fault, _without_built_products(fault, usual), findings)
             _check_the_others(fault, [order for order in ended if order not in needing], findings)
             if fault.intermediates_when_lifted:
                 findings.violate(
@@ -58,18 +57,12 @@ def _was_due(record: Record, order: Order) -> bool:
     )
 
 
-def _met_a_leaders_loss(record: Record, accepted: float) -> bool:
-    return any(lost.may_cost_a_leader and lost.ordered - 1 < accepted < lost.struck + 1 for lost in record.faults)
-
-
-def _check_those_in_need(record: Record, fault: Fault, orders: list[Order], findings: Findings) -> None:
-    """A job that is accepted after the deadline has its ten seconds from then, and five more if its leader dies just then."""
+def _check_those_in_need(fault: Fault, orders: list[Order], findings: Findings) -> None:
+    """A job that is accepted after the deadline has its ten seconds from then."""
     waits = []
     for order in orders:
         accepted = order.acceptances[0].received
         due = max(fault.struck + DEADLINE_SECONDS, accepted)
-        if due == accepted and _met_a_leaders_loss(record, accepted):
-            due += NEW_LEADERS_PATIENCE_SECONDS
         if due + GRACE_SECONDS < min(fault.lifted, order.ending.received):
             late = order.ending.received - fault.struck
             findings.violate("fails-by-130-s", f"{order} ended {late:.1f} s after {fault.node} was cut off")

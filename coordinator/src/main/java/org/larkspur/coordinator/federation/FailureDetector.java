@@ -16,6 +16,9 @@ final class FailureDetector {
     /** A new leader may itself have been the one cut off, so it first gives every site time to dial. */
     private static final Duration NEW_LEADERS_PATIENCE = Duration.ofSeconds(5);
 
+    /** The sites could dial in this time already, if the new leader was listening. */
+    private static final Duration SHORTEST_ELECTION = Duration.ofSeconds(2);
+
     private static final Duration CHANGE_OF_LEADER = Duration.ofSeconds(30);
     static final Duration LATE = HEARTBEAT.multipliedBy(3);
 
@@ -79,7 +82,8 @@ final class FailureDetector {
      */
     synchronized void inherit(Duration recorded, Duration ago, Duration listened) {
         long now = clock.nanos();
-        judgedFrom = now + NEW_LEADERS_PATIENCE.toNanos();
+        Duration given = Collections.min(List.of(listened, SHORTEST_ELECTION));
+        judgedFrom = now + NEW_LEADERS_PATIENCE.minus(given).toNanos();
         Duration own = length();
         boolean heardHere = everHeard;
         inherited = Optional.of(age ->
