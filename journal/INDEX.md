@@ -934,6 +934,7 @@
 - [9501](9501-WA13-a-shared-sum-is-never-reset.md) WA13: a failed merge emptied a sum that other jobs shared
 - [9517](9517-HA22-a-long-wait-and-the-wall-clock.md) HA22: a long wait did not end after the leader's clock was set back
 - [9600](9600-HA6-a-fault-ended-the-dispatchers-reviews.md) HA6: One fault ended the dispatcher's reviews for the term
+- [9606](9606-a-job-accepted-as-its-leader-dies.md) A job that was accepted as its leader died failed late
 
 ## The ledger and its replicas (`ledger`)
 
@@ -1182,4 +1183,3 @@
 - [8961](8961-a-second-cut-of-the-operators-pages.md) 8961: A second cut of the operators' pages *(record)*
 - [9104](9104-drawn-histories-of-two-lenders-and-a-partner.md) Drawn histories of two lenders and a partner
 - [9605](9605-which-admitted-losses-have-a-fix-left.md) Which admitted losses and wrong answers have a fix left
-- [9606](9606-a-job-accepted-as-its-leader-dies.md) A job that is accepted as its leader dies fails five seconds later

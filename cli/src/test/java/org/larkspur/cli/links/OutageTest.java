@@ -183,6 +183,16 @@ class OutageTest {
     }
 
     @Test
+    void aJobThatMeetsAnElectionAfterTheDeadlineFailsWithinTenSeconds() throws Exception {
+        world.started().cut(LENDER);
+        world.advance(138);
+        world.kill(FIRST);
+        world.advance(6);
+        world.hub(SECOND).lead(2);
+        assertFailsBetween(2, 4, world.opening(SECOND, "job", LOANS));
+    }
+
+    @Test
     void aRestartedCoordinatorKeepsTheDeadlineAndLeavesNoSiteOutOfAMap() throws Exception {
         world.started().cut(LENDER);
         world.advance(60);
