@@ -43,6 +43,7 @@
 - [8301](8301-how-a-real-lender-was-measured.md) How a real lender was measured, and what is left *(record)*
 - [8700](8700-the-tapes-burst-in-three-pairs.md) The tape's burst in three pairs *(record)*
 - [8803](8803-one-lender-of-16-threads.md) One lender of 16 threads, which reads from its disk *(record)*
+- [9607](9607-what-the-new-rules-cost-the-burst.md) What the new rules cost the burst
 
 ## The language (`language`)
 
